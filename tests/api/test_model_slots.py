@@ -33,7 +33,7 @@ def test_stalled_fetches_are_limited_to_two_and_do_not_delay_a_held_model():
         peer = mock.MagicMock(get_model=get_model, has_model=lambda number: number == HELD_ROUND)
         peer.find_record_hash.return_value = bytes(16)
         application = web.Application()
-        application.add_routes(Routes(peer, lambda: None, CollectorRegistry()).list_definitions())
+        application.add_routes(Routes(peer, CollectorRegistry()).list_definitions())
         async with TestClient(TestServer(application)) as client, asyncio.timeout(20):
             fetches = asyncio.gather(*(client.get(f"/v1/rounds/{number}/model") for number in range(8)))
             while len(fetched_rounds) < 2:
@@ -60,7 +60,7 @@ def test_fifth_upload_waits_until_one_of_four_is_acknowledged():
         peer = mock.MagicMock(submit_update=submit_update)
         peer.layout.vector_size = 100
         application = web.Application()
-        application.add_routes(Routes(peer, lambda: None, CollectorRegistry()).list_definitions())
+        application.add_routes(Routes(peer, CollectorRegistry()).list_definitions())
         async with TestClient(TestServer(application)) as client, asyncio.timeout(20):
             targets = [f"/v1/updates?base_round={number}&sample_count=1" for number in range(5)]
             uploads = asyncio.gather(*(client.post(target, data=b"delta") for target in targets))
@@ -133,7 +133,7 @@ def test_download_is_aborted_only_without_progress(monkeypatch, is_stalled):
     async def run_script():
         peer = mock.MagicMock(get_model=mock.AsyncMock(return_value=model))
         peer.find_record_hash.return_value = bytes(16)
-        routes = Routes(peer, lambda: None, CollectorRegistry()).list_definitions()
+        routes = Routes(peer, CollectorRegistry()).list_definitions()
         async with serve_api(routes, "token", "127.0.0.1", 0) as port:
             return await asyncio.to_thread(download_model, port)
 

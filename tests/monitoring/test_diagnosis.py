@@ -22,13 +22,16 @@ class MonitoredFleet:
         self.simulation = simulation
         self.hosts = simulation.hosts
         self.monitors = {}
-        self.trainer_errors = {}
         simulation.start_callbacks.append(self._attach_monitor)
 
+    def fail_trainers(self, *failing_hosts):
+        """The trainers of all other hosts succeed."""
+        for host in self.hosts:
+            if host.peer:
+                host.peer.trainer_error = "camera offline" if host in failing_hosts else None
+
     def _attach_monitor(self, host):
-        self.monitors[host] = host.loop.call_now(
-            lambda: FleetMonitor(host.peer, lambda: self.trainer_errors.get(host))
-        )
+        self.monitors[host] = host.loop.call_now(lambda: FleetMonitor(host.peer))
         host.loop.create_task(self.monitors[host].run())
 
     def fetch_health(self, host):
@@ -149,7 +152,7 @@ def test_disk_and_trainer_errors_are_seen_from_every_peer_until_they_end():
     with run_fleet(3, 2, 2) as fleet:
         observer, full_host, failing_host = fleet.hosts[0], fleet.hosts[3], fleet.hosts[5]
         full_host.set_disk_full(True)
-        fleet.trainer_errors[failing_host] = "camera offline"
+        fleet.fail_trainers(failing_host)
         fleet.simulation.run_for(SETTLE_SECONDS)
         health = fleet.fetch_health(observer)
         assert health.level == "degraded"
@@ -159,7 +162,7 @@ def test_disk_and_trainer_errors_are_seen_from_every_peer_until_they_end():
         assert [site.state for site in fleet.fetch_overview(observer).sites][1:] == ["degraded"] * 2
 
         full_host.set_disk_full(False)
-        fleet.trainer_errors.clear()
+        fleet.fail_trainers()
         fleet.simulation.run_for(SETTLE_SECONDS)
         assert fleet.fetch_health(observer).problems == []
 
@@ -371,7 +374,7 @@ IS_ON_THE_PATH = pytest.mark.xfail(
 def test_problem_of_a_peer_that_falls_silent_is_named_until_it_is_unreachable(is_parent):
     """is_parent says that the observer's link towards the coordinator leads to the peer."""
     with run_fleet(3, 2, 2, round_period=60.0) as fleet:
-        fleet.trainer_errors.update(dict.fromkeys(fleet.hosts, "camera offline"))
+        fleet.fail_trainers(*fleet.hosts)
         fleet.simulation.run_for(20)
         links = {host: host.peer.components.follower.parent for host in fleet.hosts}
         parents = {host: fleet.hosts[link.peer_id] for host, link in links.items() if link}
@@ -379,8 +382,7 @@ def test_problem_of_a_peer_that_falls_silent_is_named_until_it_is_unreachable(is
             observer, failing_host = next(pair for pair in parents.items() if pair[1] in parents)
         else:
             observer, failing_host = [host for host in parents if host not in parents.values()][:2]
-        fleet.trainer_errors.clear()
-        fleet.trainer_errors[failing_host] = "camera offline"
+        fleet.fail_trainers(failing_host)
 
         failing_host.pause()
 
@@ -452,7 +454,7 @@ def test_peer_is_named_once_it_has_lacked_a_round_for_the_catch_up_limit(monkeyp
 def test_site_that_restarts_without_a_quorum_reports_the_problems_of_its_peers():
     with run_fleet(3, 2, 2) as fleet:
         observer, *others = fleet.boot_site_alone("s0")
-        fleet.trainer_errors[others[0]] = "camera offline"
+        fleet.fail_trainers(others[0])
         others[1].loop.call_now(partial(others[1].peer.components.expiry_log.report_expiry, "update"))
         fleet.simulation.run_for(SETTLE_SECONDS)
         assert {"trainer error: p1", "updates expired on: p2"} <= set(fleet.fetch_health(observer).problems)
@@ -461,6 +463,6 @@ def test_site_that_restarts_without_a_quorum_reports_the_problems_of_its_peers()
         )
         assert [expiry.update_id for expiry in expired.updates] == ["update"]
 
-        fleet.trainer_errors.clear()
+        fleet.fail_trainers()
         fleet.simulation.run_for(SETTLE_SECONDS)
         assert "trainer error: p1" not in fleet.fetch_health(observer).problems

@@ -19,7 +19,7 @@ def test_failing_part_of_the_disk_is_reported_without_a_gap_until_it_is_repaired
             return metrics.registry.get_sample_value("hubfleet_storage_failing")
 
         async def create_metrics(peer):
-            return PeerMetrics(peer, lambda: None)
+            return PeerMetrics(peer)
 
         metrics = simulation.call_peer(host, create_metrics)
         host.fail_syncs(errno.EIO, (prefix,))

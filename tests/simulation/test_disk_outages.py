@@ -146,7 +146,7 @@ def test_bare_quorum_commits_although_the_file_of_one_voted_model_stays_unreadab
 
 def test_peer_that_can_read_no_copy_of_its_voted_model_reports_its_disk(monkeypatch):
     async def get_metric(peer):
-        return PeerMetrics(peer, lambda: None).registry.get_sample_value("hubfleet_storage_failing")
+        return PeerMetrics(peer).registry.get_sample_value("hubfleet_storage_failing")
 
     with run_fleet(*[1] * 5) as simulation:
         hosts = simulation.hosts[:3]

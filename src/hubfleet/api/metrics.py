@@ -1,7 +1,7 @@
 """The Prometheus metrics of one peer. Gauges and counters are read from the peer when they are scraped."""
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from typing import get_args, get_type_hints
 
 from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessCollector
@@ -22,9 +22,8 @@ _SECONDS_BUCKETS = (0.1, 0.25, 0.5, 1, 2.5, 5, 10, 30, 60, 120, 180, 300, 360, 6
 
 
 class PeerMetrics(Collector):
-    def __init__(self, peer: Peer, get_trainer_error: Callable[[], str | None]) -> None:
+    def __init__(self, peer: Peer) -> None:
         self._peer = peer
-        self._get_trainer_error = get_trainer_error
         self.registry = CollectorRegistry()
         self.registry.register(self)
         ProcessCollector(registry=self.registry)
@@ -77,7 +76,7 @@ class PeerMetrics(Collector):
                 status.storage_error is not None
                 or self._peer.components.context.write_failures.get_error() is not None,
             ),
-            ("trainer_failing", "1 if the trainer last failed.", self._get_trainer_error() is not None),
+            ("trainer_failing", "1 if the trainer last failed.", self._peer.trainer_error is not None),
             ("held_updates", "Unsettled updates on this disk.", status.held_update_count),
             ("expired_updates", "Held updates found expired in the last hour.", status.expired_update_count),
             (

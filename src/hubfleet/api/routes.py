@@ -1,7 +1,6 @@
 """The handlers of the HTTP API. docs/http-api.md describes each route."""
 
 import asyncio
-from collections.abc import Callable
 from contextlib import suppress
 
 from aiohttp import web
@@ -52,13 +51,11 @@ class Routes:
     def __init__(
         self,
         peer: Peer,
-        get_trainer_error: Callable[[], str | None],
         registry: CollectorRegistry,
         max_transfer_count: int = MAX_CONCURRENT_BODIES,
     ) -> None:
         """max_transfer_count is the number of model-sized transfers of each kind that fit in memory."""
         self._peer = peer
-        self._get_trainer_error = get_trainer_error
         self._registry = registry
         self._upload_slots = RequestSlots(min(MAX_CONCURRENT_BODIES, max_transfer_count))
         self._download_slots = RequestSlots(min(MAX_CONCURRENT_BODIES, max_transfer_count))
@@ -96,7 +93,7 @@ class Routes:
                     await self._peer.wait_for_round(min_round)
         write_error = self._peer.components.context.write_failures.get_error()
         return create_json_response(
-            Status.from_view(self._peer.get_status(), self._get_trainer_error(), write_error)
+            Status.from_view(self._peer.get_status(), self._peer.trainer_error, write_error)
         )
 
     async def get_overlay(self, request: web.Request) -> web.Response:

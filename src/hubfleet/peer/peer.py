@@ -82,6 +82,8 @@ class Peer:
         self.kind_check = KindCheck(context, components.links, self.layout)
         self.trainer_warning: str | None = None
         """For StatusView. The TrainingRunner sets it."""
+        self.trainer_error: str | None = None
+        """The last failure of the trainer, until a round succeeds. The TrainingRunner sets it."""
         self.acknowledgement_callbacks: list[Callable[[str, float], None]] = []
         """Called with the id of each acknowledged update and the time of its submit_update call."""
         self._is_started = False

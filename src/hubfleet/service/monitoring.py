@@ -1,7 +1,5 @@
 """Composes the monitoring of one peer: metrics, event logs, the diagnosis and the dashboard."""
 
-from collections.abc import Callable
-
 from hubfleet.api.metrics import PeerMetrics
 from hubfleet.api.monitoring.monitor import FleetMonitor
 from hubfleet.api.monitoring.routes import list_monitoring_routes
@@ -14,8 +12,8 @@ from hubfleet.service.update_tracker import UpdateTracker
 class PeerMonitoring:
     """Construct it before the peer runs."""
 
-    def __init__(self, peer: Peer, get_trainer_error: Callable[[], str | None]) -> None:
-        metrics, monitor = PeerMetrics(peer, get_trainer_error), FleetMonitor(peer, get_trainer_error)
+    def __init__(self, peer: Peer) -> None:
+        metrics, monitor = PeerMetrics(peer), FleetMonitor(peer)
         self.registry = metrics.registry
         self.routes = list_monitoring_routes(monitor)
         self._monitor = monitor

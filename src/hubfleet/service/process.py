@@ -151,11 +151,8 @@ async def _serve_peer(
                 peer, trainer_spec, config.name, config.site, trainer_settings, on_submit=on_submit
             )
 
-        def get_trainer_error() -> str | None:
-            return runner.error if runner else None
-
-        monitoring = PeerMonitoring(peer, get_trainer_error)
-        routes = Routes(peer, get_trainer_error, monitoring.registry, transfer_count).list_definitions()
+        monitoring = PeerMonitoring(peer)
+        routes = Routes(peer, monitoring.registry, transfer_count).list_definitions()
         routes += monitoring.routes
         routes += CertificateRoutes(context).list_definitions()
         routes += MemberRoutes(peer).list_definitions()

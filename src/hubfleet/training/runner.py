@@ -26,7 +26,7 @@ _Result = TypeVar("_Result")
 
 
 class TrainingRunner:
-    """A failure of the trainer skips rounds and sets error. It never ends run()."""
+    """A failure of the trainer skips rounds and sets Peer.trainer_error. It never ends run()."""
 
     def __init__(
         self,
@@ -42,8 +42,6 @@ class TrainingRunner:
         Raises ConfigurationError for an invalid trainer_spec or settings.
         """
         validate_trainer_spec(trainer_spec)
-        self.error: str | None = None
-        """The last failure, until a round succeeds."""
         self._peer = peer
         self._name = name
         self._site = site
@@ -115,7 +113,7 @@ class TrainingRunner:
         except (NotFoundError, PrunedError, UnavailableError) as error:
             self._report_error(f"base round {base_round} is not available: {error}")
         else:
-            self.error = None
+            self._peer.trainer_error = None
             return update is not None
         return False
 
@@ -125,7 +123,7 @@ class TrainingRunner:
         self._restart_delay = min(2 * self._restart_delay, MAX_RESTART_DELAY_SECONDS)
 
     def _report_error(self, message: str) -> None:
-        self.error = message
+        self._peer.trainer_error = message
         _logger.error("training failed: %s", message)
 
 

@@ -32,7 +32,7 @@ class FakePeer:
     def __init__(self, model=MODEL):
         self.layout = Layout(extract_header(model))
         self.model = model
-        self.trainer_warning = None
+        self.trainer_warning = self.trainer_error = None
         self.attempts = []
         self.submit_errors = []
         self.outcomes = {}
@@ -84,7 +84,7 @@ async def start_runner(peer, spec=FAULTY_SPEC, on_submit=None, **settings):
     runner = TrainingRunner(peer, spec, "peer", "site", settings, on_submit)
     async with asyncio.timeout(120), asyncio.TaskGroup() as tasks:
         task = tasks.create_task(runner.run())
-        yield runner
+        yield
         task.cancel()
 
 
@@ -137,11 +137,13 @@ def test_custom_trainer_runs_in_one_child_that_ends_with_the_runner(run):
 def test_failed_round_is_skipped_and_the_next_succeeds(fault, settings, expected_error):
     async def run_scenario():
         peer = FakePeer()
-        async with start_runner(peer, fault=fault, **settings) as runner:
+        async with start_runner(peer, fault=fault, **settings):
             assert await peer.run_round(0) == "skipped"
-            assert runner.error is None if expected_error is None else expected_error in runner.error
+            assert (
+                peer.trainer_error is None if expected_error is None else expected_error in peer.trainer_error
+            )
             assert (await peer.run_round(1))[1] == ONES
-            assert runner.error is None
+            assert peer.trainer_error is None
 
     uvloop.run(run_scenario())
 
@@ -149,13 +151,13 @@ def test_failed_round_is_skipped_and_the_next_succeeds(fault, settings, expected
 def test_trainer_killed_between_rounds_is_restarted():
     async def run_scenario():
         peer = FakePeer()
-        async with start_runner(peer) as runner:
+        async with start_runner(peer):
             pid = int((await peer.run_round(0))[2]["pid"])
             psutil.Process(pid).kill()
-            await wait_until(lambda: runner.error)
-            assert "signal 9" in runner.error
+            await wait_until(lambda: peer.trainer_error)
+            assert "signal 9" in peer.trainer_error
             assert (await peer.run_round(1))[1] == ONES
-            assert runner.error is None
+            assert peer.trainer_error is None
 
     uvloop.run(run_scenario())
 
@@ -169,9 +171,9 @@ def test_trainer_killed_between_rounds_is_restarted():
 )
 def test_start_failure_is_reported_before_the_first_round(spec, settings, expected_error):
     async def run_scenario():
-        async with start_runner(FakePeer(), spec, **settings) as runner:
-            await wait_until(lambda: runner.error)
-            assert expected_error in runner.error
+        async with start_runner(peer := FakePeer(), spec, **settings):
+            await wait_until(lambda: peer.trainer_error)
+            assert expected_error in peer.trainer_error
 
     uvloop.run(run_scenario())
 
@@ -181,9 +183,9 @@ def test_rounds_are_skipped_during_the_restart_delay(monkeypatch):
 
     async def run_scenario():
         peer = FakePeer()
-        async with start_runner(peer, fault="raise") as runner:
+        async with start_runner(peer, fault="raise"):
             assert [await peer.run_round(base_round) for base_round in range(3)] == ["skipped"] * 3
-            assert "ZeroDivisionError" in runner.error
+            assert "ZeroDivisionError" in peer.trainer_error
 
     uvloop.run(run_scenario())
 
@@ -224,9 +226,9 @@ def test_conflict_skips_the_round():
     async def run_scenario():
         peer = FakePeer()
         peer.submit_errors = [ConflictError("other content")]
-        async with start_runner(peer, "noop") as runner:
+        async with start_runner(peer, "noop"):
             assert await peer.run_round(0) == "skipped"
-            assert "other content" in runner.error
+            assert "other content" in peer.trainer_error
 
     uvloop.run(run_scenario())
 
@@ -257,9 +259,9 @@ def test_pruned_base_round_is_skipped():
     async def run_scenario():
         peer = FakePeer()
         peer.get_model = AsyncMock(side_effect=[PrunedError("round 0 was pruned"), MODEL])
-        async with start_runner(peer) as runner:
+        async with start_runner(peer):
             assert await peer.run_round(0) == "skipped"
-            assert "round 0 was pruned" in runner.error
+            assert "round 0 was pruned" in peer.trainer_error
             assert await peer.run_round(1) != "skipped"
 
     asyncio.run(run_scenario())

@@ -62,8 +62,8 @@ def run_rounds(round_count, **settings):
 
     async def run_scenario():
         peer = FakePeer()
-        async with start_runner(peer, SPEC, **settings) as runner:
-            return [await peer.run_round(number) for number in range(round_count)][-1], runner.error
+        async with start_runner(peer, SPEC, **settings):
+            return [await peer.run_round(number) for number in range(round_count)][-1], peer.trainer_error
 
     return uvloop.run(run_scenario())
 

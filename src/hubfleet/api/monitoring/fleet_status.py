@@ -8,7 +8,6 @@ answers only its own links.
 import asyncio
 import math
 from collections import deque
-from collections.abc import Callable
 from contextlib import suppress
 
 from hubfleet.api.monitoring.round_log import RoundLog
@@ -53,12 +52,11 @@ class GetFleetStatus(Message, frozen=True):
 
 
 class FleetStatusExchange:
-    def __init__(self, peer: Peer, round_log: RoundLog, get_trainer_error: Callable[[], str | None]) -> None:
+    def __init__(self, peer: Peer, round_log: RoundLog) -> None:
         self._peer = peer
         self._components = components = peer.components
         self._context = components.context
         self._round_log = round_log
-        self._get_trainer_error = get_trainer_error
         self._fleet_status: FleetStatus | None = None
         self._fleet_status_time = -math.inf
         self._lock = asyncio.Lock()
@@ -250,7 +248,7 @@ class FleetStatusExchange:
                 (Condition.EXPIRED_UPDATE, self._components.expiry_log.count_recent()),
                 (Condition.LOW_DISK, space.state.is_low and not space.is_full),
                 (Condition.FULL_DISK, space.is_full),
-                (Condition.TRAINER_ERROR, self._get_trainer_error()),
+                (Condition.TRAINER_ERROR, self._peer.trainer_error),
                 (Condition.OTHER_KINDS, self._peer.kind_check.has_other_kinds),
                 (Condition.BEHIND, self._is_behind()),
             )

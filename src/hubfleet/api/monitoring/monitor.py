@@ -1,7 +1,6 @@
 """Observes the fleet through one peer."""
 
 import asyncio
-from collections.abc import Callable
 
 from hubfleet.aggregation.vector_store import VectorKind
 from hubfleet.api.monitoring.diagnosis import Observation, diagnose_fleet
@@ -19,11 +18,10 @@ from hubfleet.runtime.tasks import get_time
 class FleetMonitor:
     """Construct it before the peer runs, and on every peer, since each passes fleet status requests on."""
 
-    def __init__(self, peer: Peer, get_trainer_error: Callable[[], str | None]) -> None:
+    def __init__(self, peer: Peer) -> None:
         self._peer = peer
-        self._get_trainer_error = get_trainer_error
         self._round_log = RoundLog(peer.components)
-        self._fleet_status_exchange = FleetStatusExchange(peer, self._round_log, get_trainer_error)
+        self._fleet_status_exchange = FleetStatusExchange(peer, self._round_log)
         self._context = peer.components.context
         self._running_time = self._resume_time = get_time()
 
@@ -72,7 +70,7 @@ class FleetMonitor:
         )
         self._detect_pause()
         write_error = self._peer.components.context.write_failures.get_error()
-        status = Status.from_view(self._peer.get_status(), self._get_trainer_error(), write_error)
+        status = Status.from_view(self._peer.get_status(), self._peer.trainer_error, write_error)
         is_connecting = (
             get_time() - self._resume_time < 2 * self._context.settings.failure_timeout
             and not status.is_fleet_unfounded
