@@ -350,7 +350,7 @@ def test_round_commits_without_the_change_if_the_new_roster_loses_its_majority()
 
 
 def fetch_ledger(channel, peer):
-    return peer.components.records._transfer.fetch_ledger(channel)
+    return peer.components.records.transfer.fetch_ledger(channel)
 
 
 def test_member_cannot_change_the_roster_without_the_admin_key():

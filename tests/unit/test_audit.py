@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from hubfleet.api.admin_client import AdminClient
 from hubfleet.api.schema import UnauthorizedError
-from hubfleet.audit.checks import check_ledger
+from hubfleet.audit.checks import LedgerChecker
 from hubfleet.audit.live import run_audit
 from hubfleet.errors import ApiConnectionError, HubfleetError, PrunedError, UnavailableError
 from hubfleet.ledger.change import CommittedChange, apply_changes, sign_change
@@ -19,6 +19,12 @@ from hubfleet.peer.views import IncludedUpdate, RejectedUpdate, RoundView
 
 MEMBERS = ["a", "b", "c", "d", "e", "f"]
 MAX_STALENESS = 3
+
+
+def check_ledger(rounds, members):
+    checker = LedgerChecker()
+    for view in sorted(rounds, key=lambda view: view.round):
+        yield from checker.check_round(view, members)
 
 
 def create_rounds() -> list[RoundView]:

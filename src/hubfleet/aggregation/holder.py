@@ -160,10 +160,6 @@ class HolderClient:
         partial_copies.pop(holder, None)
         return holders
 
-    async def forward_update(self, vector: Vector, holder: int) -> None:
-        """Copy an update to holder, through other peers if no direct connection opens. Raises OSError."""
-        await self.copy_vector(vector, VectorKind.UPDATE, [holder], may_forward=True)
-
     def _create_progress(self) -> Progress:
         return Progress(
             len(self._transfers.geometry.chunks), get_time(), self._context.settings.progress_window

@@ -140,16 +140,15 @@ class ReplicaRepair:
         update_id = entry.manifest.updates[0].id
         vector = replace(Vector.from_entries([entry]), is_for_removal=is_for_removal)
         for index, peer_id in enumerate(peer_ids):
+            holders = [peer_id] if may_forward else peer_ids[index:]
             try:
-                if may_forward:
-                    await self._holder_client.forward_update(vector, holder := peer_id)
-                else:
-                    holders = peer_ids[index:]
-                    if not is_for_removal:  # The partial holder may be leaving.
-                        holders = await self._holder_client.prefer_partial_holder(entry, holders)
-                    if not holders:
-                        continue
-                    holder, _ = await self._holder_client.copy_vector(vector, VectorKind.UPDATE, holders)
+                if not (may_forward or is_for_removal):  # The partial holder may be leaving.
+                    holders = await self._holder_client.prefer_partial_holder(entry, holders)
+                if not holders:
+                    continue
+                holder, _ = await self._holder_client.copy_vector(
+                    vector, VectorKind.UPDATE, holders, may_forward
+                )
             except OSError as error:
                 logger.debug("peer %d does not take a copy of update %s: %s", peer_id, update_id, error)
             else:

@@ -63,7 +63,7 @@ class Routes:
         member = context.member if peer_id == context.peer_id else context.roster.all_by_id.get(peer_id)
         return member.site if member else ""
 
-    def list_remote_holders(self, base_round: int, peer_id: int) -> list[int]:
+    def list_remote_holders(self, peer_id: int) -> list[int]:
         """Return well-connected peers of other sites that can take a whole vector of peer_id, best first."""
         context, plan = self._context, self._current_plan.plan
         by_id, site = context.roster.by_id, self._get_site(peer_id)
@@ -83,7 +83,7 @@ class Routes:
         For is_replacement of a lost copy, fast neighbours come before the hubs, to which every site is resending.
         """
         context, skipped = self._context, self.get_skipped()
-        remote_holders = self.list_remote_holders(base_round, context.peer_id)[:REMOTE_HOLDER_COUNT]
+        remote_holders = self.list_remote_holders(context.peer_id)[:REMOTE_HOLDER_COUNT]
         ineligible = self.get_ineligible_neighbours()
         neighbours = sorted(
             filter(self.may_hold_other_copy, self._links.get_peer_ids()),
@@ -111,7 +111,7 @@ class Routes:
     def list_likely_holders(self, peer_id: int, base_round: int) -> list[int]:
         """Return where the second copy of peer_id's update usually is."""
         tree, hubs = self._build_owner_tree(peer_id, base_round), self._context.ledger.record.body.hubs
-        return [*tree.list_holders(set()), *self.list_remote_holders(base_round, peer_id), *hubs]
+        return [*tree.list_holders(set()), *self.list_remote_holders(peer_id), *hubs]
 
     def list_standby_groups(
         self, peer_id: int, base_round: int, excluded: Collection[int] = ()

@@ -143,13 +143,6 @@ class LedgerChecker:
         pages[page_index] |= 1 << bit_index
 
 
-def check_ledger(rounds: Iterable[RoundView], members: Collection[str]) -> Iterator[Violation]:
-    """Run a LedgerChecker on rounds, which may be in any order."""
-    checker = LedgerChecker()
-    for view in sorted(rounds, key=lambda view: view.round):
-        yield from checker.check_round(view, members)
-
-
 def check_holders(round_number: int, holders: Collection[str]) -> Iterator[Violation]:
     if len(set(holders)) < MIN_COPY_COUNT:
         message = f"round {round_number} has holders {sorted(holders)}, expected at least {MIN_COPY_COUNT}"

@@ -138,10 +138,10 @@ class History:
                     raise
                 await asyncio.sleep(BUSY_RETRY_DELAY)
 
-    async def fetch_commit(self, round_number: int, hints: Sequence[int] = ()) -> Commit:
+    async def fetch_commit(self, round_number: int) -> Commit:
         """Return a round that is known to be committed. Raises PrunedError or UnavailableError."""
         self.check_retained(round_number)
-        return await self.fetch_record(round_number, hints)
+        return await self.fetch_record(round_number)
 
     async def fetch_record(self, round_number: int, hints: Sequence[int] = ()) -> Commit:
         """Like fetch_commit, and also for a pruned round from roster.oldest_record_round on."""

@@ -61,7 +61,7 @@ class RecordExchange:
         self._store = store
         self._is_fenced = is_fenced
         self._candidates: dict[bytes, Ledger] = {}  # The ledger that each record would result in.
-        self._transfer = LedgerTransfer(context, store, is_fenced)
+        self.transfer = LedgerTransfer(context, store, is_fenced)
         self._requested_hash: bytes | None = None
         self._awaited_hash: bytes | None = None
         self._latest_rounds: dict[Channel, int] = {}
@@ -73,14 +73,6 @@ class RecordExchange:
         context.ledger_changed.subscribe(self._on_ledger_changed)
         links.up_callbacks.append(self._on_link_up)
         links.down_callbacks.append(self._on_link_down)
-
-    @property
-    def transfer(self) -> LedgerTransfer:
-        return self._transfer
-
-    @property
-    def is_ancestry_unproven(self) -> bool:
-        return self._transfer.is_ancestry_unproven
 
     def find_candidate(self, record_hash: bytes | None) -> EncodedRecord | None:
         """Return the record with this hash if it is known and valid as the next record."""
@@ -184,7 +176,7 @@ class RecordExchange:
         context, ledger = self._context, self._context.ledger
         end_link: Callable[[Channel], None] = self._report_conflict
         try:
-            context.adopt(await self._transfer.fetch_ledger(source))
+            context.adopt(await self.transfer.fetch_ledger(source))
         except OSError:
             end_link = Channel.close
             raise

@@ -64,11 +64,6 @@ class Cache(Message, frozen=True):
     """Of peers that are not in entries, and that a neighbour lists with an outdated status."""
 
 
-def select_hubs(ranked: Iterable[int], roster: Roster, chosen: Sequence[int] = ()) -> list[int]:
-    """Extend chosen to roster.hub_count peers from ranked, one per site while there are enough sites."""
-    return _interleave_sites(ranked, roster, chosen)[: roster.hub_count]
-
-
 def _interleave_sites(ranked: Iterable[int], roster: Roster, chosen: Sequence[int]) -> list[int]:
     """Return chosen, then the first peer of each site in the order of ranked, then the second, and so on."""
     site_counts: dict[str, int] = {}

@@ -92,7 +92,7 @@ class PeerComponents:
             elevator.get_ineligible_neighbours,
             lambda round_number, hints: self.history.fetch_record(round_number, hints),
         )
-        self.reducer = ShardReducer(context, vector_store, disseminator.server.publish_shard)
+        ShardReducer(context, vector_store, disseminator.server.publish_shard)
         placement = Placement(context.roster)
         context.roster_changed.subscribe(lambda: placement.set_roster(context.roster))
         self.history: History = History(context, links, store, disseminator, placement)

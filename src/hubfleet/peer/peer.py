@@ -245,7 +245,7 @@ class Peer:
             oldest_round=context.roster.pruned_round_count,
             free_disk_bytes=components.archive.space.free_bytes,
             trainer_warning=self.trainer_warning,
-            is_ancestry_unproven=components.records.is_ancestry_unproven,
+            is_ancestry_unproven=components.records.transfer.is_ancestry_unproven,
             fork=self._fork_monitor.get_view(),
             suspension_reason=self.recovery_participant.describe_suspension(),
             expired_update_count=components.expiry_log.count_recent(),

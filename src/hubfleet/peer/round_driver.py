@@ -31,7 +31,8 @@ class RoundDriver:
     def __init__(self, components: PeerComponents) -> None:
         self._components = components
         self._context = context = components.context
-        self._coordinator: Coordinator | None = None
+        self.coordinator: Coordinator | None = None
+        """The ballot that this peer runs now, if any."""
         self._step_down_time = -math.inf
         self._led_attempt = (
             0  # The election at the latest heartbeat. All who miss the next heartbeat start the same new one.
@@ -49,11 +50,6 @@ class RoundDriver:
         context.messenger.serve(Submit, self._serve_submit)
         context.messenger.serve(ReportLostUpdate, self._serve_lost_update)
         context.messenger.serve(ProposeChange, self._serve_change)
-
-    @property
-    def coordinator(self) -> Coordinator | None:
-        """The ballot that this peer runs now, if any."""
-        return self._coordinator
 
     async def run(self) -> None:
         components, context = self._components, self._context
@@ -126,13 +122,13 @@ class RoundDriver:
         while outcome == Outcome.OUTBID:
             ballot = number + 1, -rank, context.peer_id, context.rng.getrandbits(63)
             logger.debug("coordinating round %d with ballot %s", context.ledger.round + 1, ballot)
-            self._coordinator = coordinator = Coordinator(
+            self.coordinator = coordinator = Coordinator(
                 components, ballot, components.follower.heartbeat, may_raise_ballot
             )
             try:
                 outcome = await coordinator.run()
             finally:
-                self._coordinator = None
+                self.coordinator = None
             number, may_raise_ballot = (
                 coordinator.round.highest_ballot_number,
                 coordinator.round.may_raise_ballot,
@@ -163,8 +159,8 @@ class RoundDriver:
         self._components.elevator.add_penalty(decode_bitmap(heartbeat.slow_peers))
         if heartbeat.has_quorum:
             self._components.elevator.elect_next(heartbeat.hubs)
-        if self._coordinator:
-            self._coordinator.changed.notify()
+        if self.coordinator:
+            self.coordinator.changed.notify()
 
     def _on_link_down(self, channel: Channel) -> None:
         follower = self._components.follower
@@ -178,12 +174,12 @@ class RoundDriver:
 
     def _on_ledger_changed(self) -> None:
         self._components.current_plan.publish(None)
-        if self._coordinator:
-            self._coordinator.changed.notify()
+        if self.coordinator:
+            self.coordinator.changed.notify()
 
     def _on_response(self, response: HeartbeatResponse) -> None:
-        if self._coordinator:
-            self._coordinator.on_response(response)
+        if self.coordinator:
+            self.coordinator.on_response(response)
 
     async def _serve_submit(self, sender: int, request: Submit, payload: Buffer) -> Reply:
         return await self._require_coordinator().on_submit(request), b""
@@ -197,6 +193,6 @@ class RoundDriver:
         return await self._require_coordinator().on_change(request), b""
 
     def _require_coordinator(self) -> Coordinator:
-        if self._coordinator is None:
+        if self.coordinator is None:
             raise RefusedError("this peer is not the coordinator")
-        return self._coordinator
+        return self.coordinator
