@@ -12,7 +12,7 @@ from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.record import UpdateKey, parse_update_key
 from hubfleet.ledger.roster import PeerId
 from hubfleet.runtime.buffers import Buffer
-from hubfleet.runtime.tasks import run_concurrently
+from hubfleet.runtime.tasks import collect_responses
 from hubfleet.transport.channel import Message
 from hubfleet.transport.messenger import Reply
 
@@ -49,15 +49,11 @@ class ReplicaLocator:
     async def query_peers(self, peer_ids: Iterable[int], update_id: str) -> dict[int, ReplicaState]:
         """Return the answers in the order of peer_ids, without the peers that cannot be reached."""
 
-        async def query_peer(peer_id: int) -> ReplicaState | None:
-            try:
-                return (await self._history.call(peer_id, GetReplicaState(update_id), ReplicaState))[0]
-            except OSError:
-                return None
+        async def query_peer(peer_id: int) -> ReplicaState:
+            return (await self._history.call(peer_id, GetReplicaState(update_id), ReplicaState))[0]
 
-        peer_ids = list(dict.fromkeys(peer_ids))
-        states = await run_concurrently(map(query_peer, peer_ids))
-        return {peer_id: state for peer_id, state in zip(peer_ids, states, strict=True) if state}
+        peer_ids = dict.fromkeys(peer_ids)
+        return await collect_responses(peer_ids, query_peer, len(peer_ids))
 
     async def find_holders(self, update_id: str, key: UpdateKey) -> tuple[list[int], bool]:
         """Return the peers that confirm a durable copy, and whether every member confirms that it has no data.

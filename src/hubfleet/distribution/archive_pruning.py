@@ -83,8 +83,7 @@ class Pruner:
             return
         self._flood_ids.append(order.flood_id)
         try:
-            self._context.verify_change(order.change)
-            change = order.change.decode()
+            change = self._context.decode_change(order.change)
         except ValueError as error:
             logger.debug("ignoring a prune order: %s", error)
             return

@@ -139,7 +139,7 @@ class ExpiryLog:
             if (await self._outcomes.find_outcome(update_id, key, open_round)).reason == "expired":
                 self.report_expiry(update_id)
         except PrunedError:
-            self.report_expiry(update_id, "expired, unless a round that is no longer stored settled it")
+            self.report_expiry(update_id, UNKNOWN_OUTCOME_REASON)
         except UnavailableError as error:
             logger.info("the outcome of update %s is not known yet: %s", update_id, error)
             return False
