@@ -32,7 +32,7 @@ from hubfleet.errors import (
 )
 from hubfleet.ledger.record import parse_update_key
 from hubfleet.peer.views import IncludedUpdate, RoundView
-from hubfleet.provisioning.files import sync_path
+from hubfleet.provisioning.files import replace_path
 from hubfleet.runtime.text import format_list
 
 DEFAULT_ROUND_COUNT = 20
@@ -183,18 +183,7 @@ def export_model(
     model_file = client.get_model_file(view.round, view.model_hash)
     if output.exists() and not overwrite:
         _check_replaceable(AdminClient.from_peer_directory(peer_directory), output, view, len(model_file))
-    partial_path = output.with_name(f".{output.name}.{os.getpid()}.partial")
-    try:
-        with partial_path.open("xb") as partial_file:
-            partial_file.write(model_file)
-            partial_file.flush()
-            with suppress(OSError):  # Not every file system has extended attributes.
-                os.setxattr(partial_file.fileno(), ROUND_ATTRIBUTE, b"%d" % view.round)
-            os.fsync(partial_file.fileno())
-        partial_path.replace(output)
-        sync_path(output.parent)  # The operator may prune the round next.
-    finally:
-        partial_path.unlink(missing_ok=True)
+    replace_path(output, model_file, (ROUND_ATTRIBUTE, b"%d" % view.round))
     if as_json:
         print_json({"round": view.round, "model_hash": view.model_hash, "path": str(output)})
     else:

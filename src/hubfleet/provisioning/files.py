@@ -5,6 +5,7 @@ import errno
 import itertools
 import os
 import shutil
+from contextlib import suppress
 from pathlib import Path
 
 SECRET_MODE, PUBLIC_MODE, IMMUTABLE_MODE = 0o600, 0o644, 0o444
@@ -23,12 +24,18 @@ def sync_path(path: Path) -> None:
         os.close(descriptor)
 
 
-def replace_path(path: Path, data: bytes) -> None:
-    """Create or replace path atomically and durably. Raises OSError."""
+def replace_path(path: Path, data: bytes, attribute: tuple[str, bytes] | None = None) -> None:
+    """Create or replace path atomically and durably, with an extended attribute if possible. Raises OSError."""
     partial_path = path.with_name(f".{path.name}.{os.getpid()}.partial")
     try:
-        partial_path.write_bytes(data)
-        sync_path(partial_path)
+        partial_path.unlink(missing_ok=True)
+        with partial_path.open("xb") as file:
+            file.write(data)
+            file.flush()
+            if attribute:
+                with suppress(OSError):  # Not every file system has extended attributes.
+                    os.setxattr(file.fileno(), *attribute)
+            os.fsync(file.fileno())
         partial_path.replace(path)
         sync_path(path.parent)
     finally:
