@@ -16,6 +16,9 @@ import uvloop
 
 from hubfleet.api.certificate_routes import CertificateRoutes
 from hubfleet.api.member_routes import MemberRoutes
+from hubfleet.api.metrics import PeerMetrics
+from hubfleet.api.monitoring.monitor import FleetMonitor
+from hubfleet.api.monitoring.routes import list_monitoring_routes
 from hubfleet.api.routes import Routes
 from hubfleet.api.server import serve_api
 from hubfleet.distribution.latest_model import LATEST_MODEL_PATH
@@ -27,11 +30,12 @@ from hubfleet.provisioning.peer_directory import PeerDirectory
 from hubfleet.runtime.shared_stderr import shared_stderr
 from hubfleet.runtime.tasks import run_concurrently
 from hubfleet.service.certificates import CertificateService
+from hubfleet.service.events import EventLogger
 from hubfleet.service.limits import limit_blas_threads, raise_file_limit, tune_allocator
 from hubfleet.service.logs import configure_logging
 from hubfleet.service.memory import count_transfer_slots, list_memory_limits
-from hubfleet.service.monitoring import PeerMonitoring
 from hubfleet.service.signals import run_until_signal
+from hubfleet.service.update_tracker import UpdateTracker
 from hubfleet.storage.local_disk import LocalDisk
 from hubfleet.training.loader import validate_trainer_spec
 from hubfleet.training.runner import TrainingRunner
@@ -151,12 +155,13 @@ async def _serve_peer(
                 peer, trainer_spec, config.name, config.site, trainer_settings, on_submit=on_submit
             )
 
-        monitoring = PeerMonitoring(peer)
-        routes = Routes(peer, monitoring.registry, transfer_count).list_definitions()
-        routes += monitoring.routes
+        metrics, monitor = PeerMetrics(peer), FleetMonitor(peer)
+        update_tracker, event_logger = UpdateTracker(peer, metrics), EventLogger(peer, monitor)
+        routes = Routes(peer, metrics.registry, transfer_count).list_definitions()
+        routes += list_monitoring_routes(monitor)
         routes += CertificateRoutes(context).list_definitions()
         routes += MemberRoutes(peer).list_definitions()
-        monitoring.registry.register(certificates)
+        metrics.registry.register(certificates)
         token = await disk.run(directory.read_token)
         with _explain_bind_error("api_address", config.api_address):
             api = serve_api(routes, token, *parse_address(config.api_address), requires_local_address=is_new)
@@ -164,7 +169,7 @@ async def _serve_peer(
         logger.info(
             "started", extra={"listen_address": config.listen_address, "api_address": config.api_address}
         )
-        coroutines = [peer.run(), monitoring.run(), certificates.run()]
+        coroutines = [peer.run(), monitor.run(), update_tracker.run(), event_logger.run(), certificates.run()]
         if runner:
             coroutines.append(runner.run())
         if observer:
