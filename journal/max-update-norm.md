@@ -17,7 +17,7 @@ With `--max-update-norm 2` the error settles at 1.48, which is `0.4 * 2 / (0.6 *
 
 ## Costs
 
-- Each update over the bound is a separate upload of its site.
+- Each update over the bound is a separate upload of its site. With two sites of 6 real peers on 2 Mbit/s, a bound below every norm took the median round from 5.8 to 12.4 s (one run each).
 - A statistic has no fixed bound. It stays between its previous value and the measured ones, and every honest update measures it again.
 
 ## Statistics in the norm

@@ -21,6 +21,7 @@ prune then removes the original names. No fence is needed, since the peer only s
 ## Costs
 
 - A fork that lies wholly in pruned rounds of 0.2.4 is no longer reported. The peer logs a warning and keeps the files.
+  Its pending update is then included, although its base may be of the other branch. Dropping it would lose an acknowledged update of every such peer that has not forked.
 - The links keep the space of that peer's old rounds until an operator deletes the directory.
 - On a file system without hard links the peer waits, with `is_ancestry_unproven`.
 - A retained round without a reachable record still makes the peer wait. Its holders may only be off, or this peer may have the last copy. A prune of that round releases it.
