@@ -68,6 +68,7 @@ def test_memory_and_requests_are_bounded(create_workload: WorkloadFactory) -> No
         "ledger": msgspec.msgpack.encode(Genesis.create(b"fleet", roster, MODEL)),
         "model": MODEL,
         "holders": msgspec.json.encode({"holders": NAMES[:5]}),
+        "symbols": msgspec.json.encode({"symbol_count": len(NAMES), "margin": 945}),
     }
     request_counts = Counter[str]()
 
@@ -107,6 +108,7 @@ def test_memory_and_requests_are_bounded(create_workload: WorkloadFactory) -> No
     assert (report["record_count"], report["model_count"]) == (LAST_ROUND + 1, LAST_ROUND + 1)
     assert {violation["check"] for violation in report["violations"]} == {"settled_once"}
     assert all("settled again in round 288" in violation["message"] for violation in report["violations"])
+    assert report["symbol_margin"] == 945
     repeated_paths = {path for path, count in request_counts.items() if count > 1}
     assert repeated_paths <= {"/v1/status", f"/v1/rounds/{LAST_ROUND}"}
     resident_bytes = int(re.findall(r"VmHWM:\s*(\d+) kB", result.stderr)[0]) * 1024
