@@ -44,6 +44,8 @@ Of the first 150 seeds with recoveries (274 installed), 2 ended without a workin
   further command was allowed. The model had missed it, since its final command took the highest epoch unconditionally. A denial now names the epoch that its sender waits for (`DENIAL_OMITS_EPOCH`).
 - Seed 800003229. A copy that a first recovery had unfenced, and that never registered, was fenced again after a second. The rule for such copies now refers to the latest recovery.
 
+With both fixes, 150 further seeds (251 recoveries, 101 of them with new peers) had no violation.
+
 ## Wrong guesses
 - Deleting the halting rules was expected to remove 250 lines. The exchange, the migration and the messages took as many, so the source did not shrink.
 - The freeze order kept its round limit against replays, but a fleet that still commits would pass it before the order arrives. The limit is now exact only if the recovery removes members.
