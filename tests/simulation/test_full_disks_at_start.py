@@ -40,7 +40,7 @@ def test_full_disks_are_not_reported_as_fences():
         )
 
         async def read_notices(peer):
-            return FleetStatusExchange(peer, None, lambda: None)._read_quorum_read_state().notices
+            return FleetStatusExchange(peer, None)._read_quorum_read_state().notices
 
         notices = simulation.call_peer(origin, read_notices)
 
