@@ -10,7 +10,6 @@ from hubfleet.ledger.roster import Settings
 from simulator import Simulation, Site
 from simulator.checkers.p4_catch_up import CatchUpChecker
 from simulator.large_fleet import scale_flow_control
-from simulator.violation import Violation
 from tests.simulation.fleets import create_config, find_host_with_role, run_to_round
 
 
@@ -137,10 +136,11 @@ def test_old_model_arrives_although_each_chunk_outlasts_the_request_timeout(is_r
         assert bytes(task.result()) == bytes(simulation.history.models[1])
 
 
-@pytest.mark.xfail(strict=False, raises=Violation, reason="the peers of the slow site coordinate in turn")
-def test_rounds_commit_while_the_site_of_a_hub_needs_500_seconds_per_model(monkeypatch):
+@pytest.mark.parametrize("seed", [306, 307, 309])
+def test_rounds_commit_while_the_site_of_a_hub_needs_500_seconds_per_model(monkeypatch, seed):
+    """The two peers of that site used to coordinate in turn, each without a quorum."""
     monkeypatch.setattr("simulator.large_fleet.BLOCK_BYTES", 32 * 2**10)
-    options = {"heartbeat_interval": 0.5, "seed": 306, "has_rates_in_roster": False}
+    options = {"heartbeat_interval": 0.5, "seed": seed, "has_rates_in_roster": False}
     with run_fleet((1, 2, 2, 1), 62.5e6, chunk_count=64, **options) as simulation:
         get_ports(simulation, simulation.find_hosts_with_role("hub")[-1]).uplink.set_rate(1.0)
 

@@ -34,6 +34,8 @@ class RoundDriver:
         self.coordinator: Coordinator | None = None
         """The ballot that this peer runs now, if any."""
         self._step_down_time = -math.inf
+        self._failed_site: str | None = None
+        """The site of the latest coordinator that stepped down without a quorum, until a ballot has one."""
         self._led_attempt = (
             0  # The election at the latest heartbeat. All who miss the next heartbeat start the same new one.
         )
@@ -71,7 +73,7 @@ class RoundDriver:
         has_lost_coordinator = False
         while context.ledger is ledger and self._may_lead():
             now = get_time()
-            if follower.is_live:
+            if (heartbeat := follower.live_heartbeat) and not self._should_challenge(heartbeat):
                 attempt, was_led = self._led_attempt, True
                 await self._changed.wait(follower.expiry_time - now)
                 continue
@@ -93,6 +95,11 @@ class RoundDriver:
                     return rank
             await self._changed.wait(min(turn_time, vacant_time + context.settings.request_timeout) - now)
         return None
+
+    def _should_challenge(self, heartbeat: Heartbeat) -> bool:
+        """Behind a saturated uplink, a site starts its next ballot before other sites learn that the last one ended."""
+        site = self._context.roster.by_id[heartbeat.coordinator].site
+        return not heartbeat.has_quorum and site == self._failed_site != self._context.member.site
 
     def _get_rank(self, lost: Heartbeat | None) -> int | None:
         own_id, election = self._context.peer_id, self._components.elevator.current
@@ -158,7 +165,10 @@ class RoundDriver:
             )
         self._components.elevator.add_penalty(decode_bitmap(heartbeat.slow_peers))
         if heartbeat.has_quorum:
+            self._failed_site = None
             self._components.elevator.elect_next(heartbeat.hubs)
+        elif heartbeat.is_stepping_down:
+            self._failed_site = self._context.roster.by_id[heartbeat.coordinator].site
         if self.coordinator:
             self.coordinator.changed.notify()
 
@@ -173,6 +183,7 @@ class RoundDriver:
             self._context.tasks.spawn(probe_coordinator(follower.heartbeat))
 
     def _on_ledger_changed(self) -> None:
+        self._failed_site = None
         self._components.current_plan.publish(None)
         if self.coordinator:
             self.coordinator.changed.notify()
