@@ -14,6 +14,7 @@ from tests.simulation.fleets import create_config, run_to_round
 from tests.simulation.test_archive_repair import run_fleet
 from tests.simulation.test_failed_disks import hang_disk
 from tests.simulation.test_membership import commit_change
+from tests.simulation.test_recovery import open_simulation, recover_fleet
 
 
 def test_saved_round_is_served_while_the_disk_of_its_first_holder_hangs():
@@ -221,3 +222,25 @@ def test_isolated_peer_does_not_report_the_round_before_an_unreadable_one():
         host.repair_reads()
 
         simulation.run_until(lambda: host.get_status().round == held_round, 120, "the held round")
+
+
+def test_recovery_ends_a_lasting_read_error_of_the_latest_model_on_every_peer():
+    async def get_disk_error(peer):
+        return peer.components.context.write_failures.get_error()
+
+    with open_simulation(*[1] * 5) as simulation:
+        hosts = simulation.hosts
+        simulation.run_for(1.0)
+        held_round = max(host.get_status().round for host in hosts)
+        assert {host.get_status().round for host in hosts} == {held_round}
+        prefixes = *(f"{name}/{held_round:010}-" for name in ("rounds", "archive")), "model.safetensors"
+        for host in hosts:
+            restart_with_read_errors(host, prefixes)
+        simulation.run_for(100.0)
+        assert [host.get_status().round for host in hosts] == [None] * len(hosts)
+        errors = [simulation.call_peer(host, get_disk_error) for host in hosts]
+
+        recover_fleet(simulation, hosts[0])
+
+        simulation.wait_for_round(held_round + 3, hosts)
+        assert all(f"cannot read round {held_round}" in error for error in errors)

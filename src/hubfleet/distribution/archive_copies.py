@@ -148,6 +148,9 @@ class ArchiveCopies:
             for key in store.list_damaged_files():
                 if get_time() < deadline:
                     await store.reindex_file(*key)
+            self._context.write_failures.record_success("data")
+            if store.has_only_device_errors(held_round := store.get_held_round()):
+                self._context.write_failures.record_failure("data", f"cannot read round {held_round}")
 
     async def _verify_suspect_rounds(self) -> None:
         history = self._history

@@ -203,13 +203,14 @@ class RecoveryParticipant:
                 for number in list_kept_records(ledger)
                 if store.has_record(number) and not store.list_models(number)
             ]
+        is_readable = (held.round if held else -1) >= state.held_round and (has_voted_model or not vote)
         report = StoreReport(
             peer_id=context.peer_id,
             round=ledger.round,
             record_hash=ledger.record.hash,
             roster_version=ledger.roster.version,
             timeline=ledger.roster.timeline,
-            is_intact=state.fence is None and state.storage_error is None and not state.is_unused,
+            is_intact=is_readable and not (state.fence or state.storage_error or state.is_unused),
             epoch=ledger.epoch,
             installed_epoch=context.installed_epoch,
             required_epoch=context.required_epoch,

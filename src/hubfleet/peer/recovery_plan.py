@@ -43,7 +43,7 @@ class StoreReport(msgspec.Struct, frozen=True):
     roster_version: int
     timeline: Timeline | None
     is_intact: bool
-    """The store is neither fenced nor failing, so it has forgotten no vote."""
+    """The store is neither fenced nor failing, and the models of its held round and its vote are readable."""
     epoch: Epoch
     installed_epoch: Epoch
     required_epoch: Epoch
