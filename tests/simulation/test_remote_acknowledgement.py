@@ -21,18 +21,20 @@ REMOTE, SITE = Acknowledgement.REMOTE, Acknowledgement.SITE
 
 
 @contextlib.contextmanager
-def run_fleet(acknowledgement=REMOTE, site_sizes=(3, 3, 3), hub_count=None):
+def run_fleet(
+    acknowledgement=REMOTE, site_sizes=(3, 3, 3), hub_count=None, model_bytes=8e6, wait_seconds=45.0
+):
     """Yield a fleet whose updates of base round 1 are acknowledged, minutes before round 2 opens."""
     config = create_config(
         (Site(site_sizes[0], 10.0, 100.0), *(Site(size, 1000.0, 1000.0) for size in site_sizes[1:])),
         settings=Settings(acknowledgement=acknowledgement, hub_count=hub_count),
         training_time=3.0,
         chunk_count=20,
-        scaled_model_bytes=8e6,
+        scaled_model_bytes=model_bytes,
     )
     with scale_flow_control(config.byte_scale), Simulation(config) as simulation:
         run_to_round(simulation, 1)
-        simulation.run_for(45.0)
+        simulation.run_for(wait_seconds)
         yield simulation
 
 
@@ -51,15 +53,24 @@ def set_acknowledgement(simulation, value):
     return commit_change(simulation, simulation.hosts[-1], settings=settings)
 
 
-def test_acknowledged_update_survives_the_destruction_of_its_site():
-    with run_fleet() as simulation:
-        site = simulation.hosts[:3]
-        update_ids = [find_update(simulation, owner) for owner in site]
+@pytest.mark.parametrize("owner_index", range(3))
+def test_acknowledged_update_survives_the_destruction_of_its_site(owner_index):
+    """The site is destroyed at the acknowledgement. Each of its boxes uploads 80 MB at 10 Mbit/s."""
+    with run_fleet(model_bytes=80e6, wait_seconds=0.0) as simulation:
+        site, acknowledgements = simulation.hosts[:3], simulation.monitor.exactly_once.acknowledgements
+        earlier_ids = set(acknowledgements)
+
+        def list_new_ids():
+            prefix = f"{site[owner_index].id}-"
+            return [key for key in acknowledgements if key.startswith(prefix) and key not in earlier_ids]
+
+        simulation.run_until(list_new_ids, 900, "an acknowledgement")
+        (update_id,) = list_new_ids()
+        assert len(set(list_holder_sites(simulation, update_id))) == 2
         for host in site:
             host.wipe_disk()
 
-        for update_id in update_ids:
-            wait_for_inclusion(simulation, update_id)
+        wait_for_inclusion(simulation, update_id)
 
 
 def test_checker_reports_a_second_copy_in_the_same_site(monkeypatch):
