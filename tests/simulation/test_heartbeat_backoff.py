@@ -3,7 +3,8 @@
 import pytest
 
 from hubfleet.ledger.roster import Settings
-from hubfleet.overlay.heartbeat_backoff import LEASE_SECONDS, RENEWAL_SECONDS
+from hubfleet.overlay.heartbeat_backoff import LEASE_SECONDS, MAX_MONITORED_PEER_COUNT, RENEWAL_SECONDS
+from hubfleet.transport.messenger import Messenger
 from simulator import FleetConfig, Simulation, create_sites
 from tests.simulation.test_membership import commit_change, run_fleet, run_rounds
 
@@ -80,3 +81,27 @@ def test_pause_and_power_loss_do_not_raise_the_interval():
         simulation.run_for(RENEWAL_SECONDS)
 
         assert get_effective_intervals(simulation) == {0.1}
+
+
+def test_interval_stays_raised_with_few_handshakes_that_outlast_the_default_request_timeout(monkeypatch):
+    probe_handshake, probe_times = Messenger.probe_handshake, []
+
+    async def record_probe(messenger, peer_id):
+        probe_times.append(simulation.now)
+        await probe_handshake(messenger, peer_id)
+
+    monkeypatch.setattr(Messenger, "probe_handshake", record_probe)
+    settings = Settings(0.0, 15.0, heartbeat_interval=1.0)
+    with Simulation(FleetConfig(create_sites(*[1] * 5), settings)) as simulation:
+        simulation.monitor.checkers.clear()
+        simulation.network.get_latency = lambda *peer_ids: 1.5  # A handshake takes 6 s.
+        simulation.start_all()
+        simulation.run_for(2 * LEASE_SECONDS)
+        probe_times.clear()
+
+        for _ in range(int(3 * LEASE_SECONDS)):
+            simulation.run_for(1.0)
+            assert get_effective_intervals(simulation) == {2.0}
+
+        renewal_count = 3 * LEASE_SECONDS / RENEWAL_SECONDS
+        assert len(probe_times) <= MAX_MONITORED_PEER_COUNT * len(simulation.hosts) * renewal_count

@@ -12,7 +12,7 @@ from typing import Annotated
 import msgspec
 
 from hubfleet.context import PeerContext
-from hubfleet.ledger.roster import DEFAULT_HEARTBEAT_SECONDS, Settings
+from hubfleet.ledger.roster import DEFAULT_HEARTBEAT_SECONDS
 from hubfleet.overlay.links import Links
 from hubfleet.runtime.tasks import get_time
 from hubfleet.transport.channel import Channel, Message
@@ -22,7 +22,9 @@ logger = logging.getLogger(__name__)
 BACKOFF_INTERVALS = tuple(DEFAULT_HEARTBEAT_SECONDS / divisor for divisor in (8, 4, 2, 1))
 SLOW_HANDSHAKE_HEARTBEATS = 2  # A handshake takes two round trips.
 SAMPLE_COUNT = 3  # The fastest counts, so that a pause or a lost packet raises no interval.
-SAMPLE_TIMEOUT_SECONDS = Settings().request_timeout
+SAMPLE_TIMEOUT_SECONDS = (
+    20.0  # A timeout ends the renewals, so it must exceed two round trips of a full queue.
+)
 RENEWAL_SECONDS = 20.0
 LEASE_SECONDS = 60.0
 MAX_MONITORED_PEER_COUNT = 4
@@ -55,14 +57,21 @@ class HeartbeatBackoff:
         if not self._context.is_in_site(peer_id):
             self._links.start_backoff(seconds)
         monitored = self._handshake_seconds
-        if self._is_slow(seconds) and peer_id not in monitored and len(monitored) < MAX_MONITORED_PEER_COUNT:
+        # While another monitor renews the longest interval, further handshakes would only fill the slow link.
+        is_renewed = (
+            self._expiry_times.get(len(BACKOFF_INTERVALS) - 1, -math.inf) > get_time() + LEASE_SECONDS / 2
+        )
+        has_slot = peer_id not in monitored and len(monitored) < MAX_MONITORED_PEER_COUNT
+        if self._is_slow(seconds) and has_slot and not is_renewed:
             monitored[peer_id] = 0.0
             self._context.tasks.spawn(self._monitor_peer(peer_id))
 
     async def _monitor_peer(self, peer_id: int) -> None:
         """Renew the lease until the handshakes with peer_id are fast or fail, or a monitored peer is slower."""
         context, monitored = self._context, self._handshake_seconds
-        while self._is_slow(seconds := await self._measure_handshake(peer_id)):
+        while self._is_slow(
+            seconds := await self._measure_handshake(peer_id, 1 if monitored[peer_id] else SAMPLE_COUNT)
+        ):
             monitored[peer_id] = seconds
             index = sum(interval < seconds for interval in BACKOFF_INTERVALS[:-1])
             if BACKOFF_INTERVALS[index] > context.heartbeat_interval:
@@ -79,10 +88,10 @@ class HeartbeatBackoff:
                 break
         del monitored[peer_id]
 
-    async def _measure_handshake(self, peer_id: int) -> float:
-        """Return the shortest time of up to SAMPLE_COUNT dials, or 0 if one fails."""
+    async def _measure_handshake(self, peer_id: int, sample_count: int) -> float:
+        """Return the shortest time of up to sample_count dials, or 0 if one fails."""
         seconds = math.inf
-        for _ in range(SAMPLE_COUNT):
+        for _ in range(sample_count):
             start_time = get_time()
             try:
                 async with asyncio.timeout(SAMPLE_TIMEOUT_SECONDS):
