@@ -33,7 +33,7 @@ Deleted with these: the moved kind of store, the candidates of the registry, the
 - **The sibling rule was not enough.** It fenced a store that met another incarnation of the same number, and existed for moved stores. I expected it to also cover a copy whose fence a recovery has ended.
   With that step in `spec/stores.pml`, spin found a forgotten vote in 22,802 states. The simulator showed the same: such a store is set aside before its registration, a replacement votes, and the first returns as a voter.
   Now a store that restarts in that state is fenced if the quorum has seen a later round. A replacement is fenced until such a round, so this covers every sibling, and that rule is deleted too.
-  It does not cover an original that returns, and gives a promise, before any vote has followed the recovery.
+  It did not cover an original that returns, and gives a promise, before any vote has followed the recovery. The [independent test](independent-test-of-founding.md) closed that.
 - **Fencing every such restart** was considered first. A power loss just after the recovery of a moved fleet would then need a second recovery.
 
 ## The first start of a copy
