@@ -121,6 +121,7 @@ def _write_identity(state_path: Path) -> None:
     """Make the state file pass as the original, as in an upgrade in place. Its store version stays."""
     content = state_path.read_bytes()
     fields = msgspec.msgpack.decode(content[DIGEST_SIZE + 1 :])
+    fields.pop("is_moved", None)  # The fixtures up to version 4 were exported with `prepare-move`.
     with closing(LocalDisk(state_path.parent)) as disk:
         fields["identity"] = disk.get_identity(state_path.name)
     body = content[DIGEST_SIZE : DIGEST_SIZE + 1] + msgspec.msgpack.encode(fields)
