@@ -14,7 +14,7 @@ from hubfleet.cluster.processes import ProcessGroup
 from hubfleet.errors import HubfleetError, NotFoundError, PrunedError, UnavailableError
 from hubfleet.peer.views import RoundView
 from hubfleet.provisioning.peer_directory import PeerDirectory
-from hubfleet.runtime.tasks import Signal, run_concurrently
+from hubfleet.runtime.tasks import Signal, run_concurrently, run_until_first
 
 _MAX_LONG_POLL_SECONDS = 20
 _IDLE_REQUESTS_PER_SECOND = 20
@@ -63,19 +63,12 @@ class FleetMonitor:
         timeout = aiohttp.ClientTimeout(total=3 * _MAX_LONG_POLL_SECONDS)
         async with aiohttp.ClientSession(connector=connector, timeout=timeout) as session:
             followers = [self._follow_peer(session, name) for name in self._group.peer_directories]
-            tasks = (
-                asyncio.create_task(run_concurrently(followers)),
-                asyncio.create_task(self._report_rounds(start_round, round_count)),
-                asyncio.create_task(self._watch_trainers()),
-                asyncio.create_task(self._watch_quorum()),
+            await run_until_first(
+                run_concurrently(followers),
+                self._report_rounds(start_round, round_count),
+                self._watch_trainers(),
+                self._watch_quorum(),
             )
-            try:
-                finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-                finished.pop().result()
-            finally:
-                for task in tasks:
-                    task.cancel()
-                await asyncio.gather(*tasks, return_exceptions=True)
 
     async def _report_rounds(self, start_round: int | None, round_count: int | None) -> None:
         if start_round is None:

@@ -7,6 +7,7 @@ from pathlib import Path
 import psutil
 
 from hubfleet.errors import ConfigurationError
+from hubfleet.service.memory import read_cgroup_limits
 from hubfleet.storage.local_disk import measure_free_bytes
 
 PEER_BASE_MEMORY_BYTES = 25 * 2**20
@@ -14,7 +15,6 @@ MODEL_COPIES_IN_MEMORY = 6
 MODEL_COPIES_ON_DISK = 8
 THREADS_PER_PEER = 8
 _SPARE_FILE_COUNT = 128
-_CGROUP_MEMORY_LIMIT_PATH = Path("/sys/fs/cgroup/memory.max")
 
 
 def check_resources(peer_count: int, model_size: int, directory: Path | None) -> None:
@@ -30,7 +30,8 @@ def check_resources(peer_count: int, model_size: int, directory: Path | None) ->
             shortages.append(f"{required} {name} (the limit is {limit})")
 
     peer_memory_bytes = PEER_BASE_MEMORY_BYTES + MODEL_COPIES_IN_MEMORY * model_size
-    check_bytes("memory", peer_count * peer_memory_bytes, _get_available_memory())
+    memory_limits = [psutil.virtual_memory().available, *(size for _, size in read_cgroup_limits())]
+    check_bytes("memory", peer_count * peer_memory_bytes, min(memory_limits))
     if directory is not None:
         required_bytes = peer_count * MODEL_COPIES_ON_DISK * model_size
         existing_path = next(path for path in (directory, *directory.absolute().parents) if path.exists())
@@ -47,10 +48,3 @@ def check_resources(peer_count: int, model_size: int, directory: Path | None) ->
         raise ConfigurationError(
             f"{peer_count} peers with a {model_size / 1e6:.1f} MB model need about {' and '.join(shortages)}"
         )
-
-
-def _get_available_memory() -> int:
-    """Return the available bytes, capped by the limit of a container."""
-    available = psutil.virtual_memory().available
-    limit = _CGROUP_MEMORY_LIMIT_PATH.read_text().strip() if _CGROUP_MEMORY_LIMIT_PATH.exists() else "max"
-    return available if limit == "max" else min(available, int(limit))

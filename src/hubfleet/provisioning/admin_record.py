@@ -10,7 +10,7 @@ import msgspec
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.epoch import FIRST_EPOCH, Epoch
 from hubfleet.ledger.ledger import Ledger
-from hubfleet.provisioning.files import replace_path
+from hubfleet.provisioning.files import open_descriptor, replace_path
 
 RECORD_FILE_NAME = "record.json"
 
@@ -50,11 +50,8 @@ def read_record(admin_directory: Path) -> AdminRecord:
 
 def update_record(admin_directory: Path, observed: AdminRecord) -> None:
     """Durably merge observed into the record, also beside another command. Raises OSError or ConfigurationError."""
-    descriptor = os.open(admin_directory, os.O_RDONLY | os.O_DIRECTORY)
-    try:
+    with open_descriptor(admin_directory, os.O_RDONLY | os.O_DIRECTORY) as descriptor:
         fcntl.flock(descriptor, fcntl.LOCK_EX)
         record = read_record(admin_directory)
         if (merged := record.merge(observed)) != record:
             replace_path(admin_directory / RECORD_FILE_NAME, msgspec.json.encode(merged))
-    finally:
-        os.close(descriptor)

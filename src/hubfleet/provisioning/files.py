@@ -5,7 +5,8 @@ import errno
 import itertools
 import os
 import shutil
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 SECRET_MODE, PUBLIC_MODE, IMMUTABLE_MODE = 0o600, 0o644, 0o444
@@ -16,12 +17,24 @@ def write_file(path: Path, data: bytes, mode: int) -> None:
         file.write(data)
 
 
-def sync_path(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
+@contextmanager
+def open_descriptor(path: Path, flags: int = os.O_RDONLY) -> Iterator[int]:
+    descriptor = os.open(path, flags)
     try:
-        os.fsync(descriptor)
+        yield descriptor
     finally:
         os.close(descriptor)
+
+
+def sync_path(path: Path) -> None:
+    """A failed fsync leaves the pages clean, so drop them: the next read then reaches the device."""
+    with open_descriptor(path) as descriptor:
+        try:
+            os.fsync(descriptor)
+        except OSError as error:
+            if error.errno != errno.EROFS:
+                os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+            raise
 
 
 def replace_path(path: Path, data: bytes, attribute: tuple[str, bytes] | None = None) -> None:
@@ -42,19 +55,6 @@ def replace_path(path: Path, data: bytes, attribute: tuple[str, bytes] | None = 
         partial_path.unlink(missing_ok=True)
 
 
-def sync_or_evict(path: Path) -> None:
-    """Like sync_path. A failed fsync leaves the pages clean, so drop them: the next read reaches the device."""
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    except OSError as error:
-        if error.errno != errno.EROFS:
-            os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
-        raise
-    finally:
-        os.close(descriptor)
-
-
 def list_tree(directory: Path) -> list[Path]:
     """Return directory and everything under it. Symbolic links under it are listed, but not entered."""
     return [directory, *directory.rglob("*")]
@@ -73,12 +73,9 @@ def sync_file_system(directory: Path) -> None:
     Unlike os.sync, it reports errors, and does not wait for the machine's other file systems. It does wait
     for the dirty data of all other programs on this one, so nothing with a deadline may call it.
     """
-    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
-    try:
+    with open_descriptor(directory, os.O_RDONLY | os.O_DIRECTORY) as descriptor:
         if ctypes.CDLL(None, use_errno=True).syncfs(descriptor) != 0:
             raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), str(directory))
-    finally:
-        os.close(descriptor)
 
 
 def link_or_copy(source: Path, destination: Path) -> None:

@@ -16,7 +16,7 @@ import msgspec
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.roster import PeerId
-from hubfleet.provisioning.files import SECRET_MODE, list_ancestors, list_tree, sync_or_evict
+from hubfleet.provisioning.files import SECRET_MODE, list_ancestors, list_tree, sync_path
 from hubfleet.storage.durable import suppress_read_only
 from hubfleet.transport.address import parse_address
 from hubfleet.transport.credentials import CertificateKeyring, Credentials, read_certificate
@@ -101,7 +101,7 @@ class PeerDirectory:
         for path in dict.fromkeys(paths):
             with _log_sync_error(path):
                 if path.is_file() or path.is_dir():  # Opening a FIFO would block.
-                    sync_or_evict(path)
+                    sync_path(path)
 
     @contextlib.contextmanager
     def lock(self) -> Iterator[None]:

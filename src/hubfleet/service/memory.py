@@ -34,7 +34,7 @@ def list_memory_limits() -> list[MemoryLimit]:
     usage = psutil.Process().memory_info()
     resident_bytes = usage.rss + WORKING_BYTES
     limits = [MemoryLimit("the machine's memory", psutil.virtual_memory().total, resident_bytes)]
-    limits += [MemoryLimit(str(path), size, resident_bytes) for path, size in _read_cgroup_limits()]
+    limits += [MemoryLimit(str(path), size, resident_bytes) for path, size in read_cgroup_limits()]
     for name, kind, used_bytes in (
         ("RLIMIT_AS (ulimit -v)", resource.RLIMIT_AS, usage.vms),
         ("RLIMIT_DATA (ulimit -d)", resource.RLIMIT_DATA, usage.data),
@@ -44,7 +44,7 @@ def list_memory_limits() -> list[MemoryLimit]:
     return limits
 
 
-def _read_cgroup_limits() -> Iterator[tuple[Path, int]]:
+def read_cgroup_limits() -> Iterator[tuple[Path, int]]:
     """Yield the limit of this process's memory cgroup, of version 1 or 2, and those of its ancestors."""
     for line in _MEMBERSHIP_PATH.read_text().splitlines() if _MEMBERSHIP_PATH.exists() else ():
         _, controllers, name = line.split(":", 2)
