@@ -4,11 +4,13 @@ import ctypes
 import mmap
 import os
 import select
+import threading
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import NoReturn
 
 _PR_SET_CHILD_SUBREAPER = 36
+_subreaper_lock = threading.Lock()
 
 
 def fork_children(
@@ -17,7 +19,9 @@ def fork_children(
     """Add a child for each name to pids, each in a process group of its own. Raises OSError if a fork fails.
 
     Each of forker_count processes forks a share and exits, and this process adopts the orphans. They call
-    run_child together once that is done, or once this process has ended, which run_child must check.
+    run_child together once that is done, or once this process has ended, which run_child must check. The main
+    thread adopts them, so their parent-death signal does not fire when the calling thread ends. In a process group of
+    its own, a child does not receive the terminal's Ctrl-C.
     """
     shared_pids = memoryview(mmap.mmap(-1, 4 * len(names))).cast("i")
     read_end, write_end = os.pipe()
@@ -37,7 +41,7 @@ def fork_children(
             os._exit(0)
 
     try:
-        with _adopt_orphans():
+        with _subreaper_lock, _adopt_orphans():
             forker_pids: list[int] = []
             try:
                 for first_index in range(forker_count):

@@ -13,7 +13,6 @@ import threading
 import time
 import traceback
 from collections.abc import Callable, Iterator, Mapping
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
@@ -57,8 +56,6 @@ class ProcessGroup:
         self._pids: dict[str, int] = {}
         self._exit_codes: dict[str, int] = {}
         self._lock = threading.RLock()
-        # The parent-death signal fires when the forking thread ends, so a short-lived thread must not fork.
-        self._fork_thread = ThreadPoolExecutor(1)
         if log_directory is not None:
             log_directory.mkdir(parents=True, exist_ok=True)
         raise_file_limit()
@@ -71,25 +68,21 @@ class ProcessGroup:
         self.close()
 
     def start(self, *names: str) -> None:
-        """Fork the named peers, which must not be running. Does not wait until they listen."""
-        for name in names:
-            if self.is_running(name):
-                raise ValueError(f"peer {name} is already running")
-            if threading.current_thread() is threading.main_thread():
-                self._fork_peer(name)
-            else:
-                self._fork_thread.submit(self._fork_peer, name).result()
+        """Fork the named peers, which must not be running. Does not wait until they listen.
 
-    def start_all(self) -> None:
-        """Fork every peer that is not running, and let them begin together.
-
-        Otherwise the first ones take the cores from the remaining forks, and commit a round without the last ones.
+        They begin together. Otherwise the first ones take the cores from the remaining forks, and commit a round
+        without the last ones.
         """
-        if names := [name for name in self.peer_directories if not self.is_running(name)]:
+        if running_names := list(filter(self.is_running, names)):
+            raise ValueError(f"peer {running_names[0]} is already running")
+        if names:
             forker_count = min(len(os.sched_getaffinity(0)), math.ceil(len(names) / _PEERS_PER_FORKER))
             run_child = partial(self._run_child, parent_pid=os.getpid())
             with _block_stop_signals(), self._lock:
                 fork_children(names, run_child, forker_count, self._pids)
+
+    def start_all(self) -> None:
+        self.start(*(name for name in self.peer_directories if not self.is_running(name)))
 
     def kill(self, *names: str) -> None:
         """Send SIGKILL to the named peers and wait until they have exited."""
@@ -118,7 +111,6 @@ class ProcessGroup:
 
     def close(self) -> None:
         self.stop(*self._pids)
-        self._fork_thread.shutdown()
 
     def get_pid(self, name: str) -> int | None:
         """Return the process id of a running or paused peer."""
@@ -170,17 +162,6 @@ class ProcessGroup:
         for name in names:
             while self.is_running(name) and time.monotonic() < deadline:
                 time.sleep(0.002)
-
-    def _fork_peer(self, name: str) -> None:
-        parent_pid = os.getpid()
-        with _block_stop_signals():
-            pid = os.fork()
-            if pid == 0:
-                self._run_child(name, parent_pid)
-            # In a process group of its own, a peer does not receive the terminal's Ctrl-C.
-            os.setpgid(pid, pid)
-            with self._lock:
-                self._pids[name] = pid
 
     def _run_child(self, name: str, parent_pid: int) -> NoReturn:
         exit_code = 1
