@@ -15,7 +15,9 @@ from hubfleet.cli.common import (
     JsonOption,
     MaxUpdateNormOption,
     TrainerOption,
+    UpdateLimitsOption,
     print_diagnostic,
+    select_given_options,
 )
 from hubfleet.cli.progress import JsonReporter, TextReporter
 from hubfleet.cluster.local_fleet import FleetOptions, open_local_fleet
@@ -69,30 +71,14 @@ def run_local_fleet(
         typer.Option(help=f"Seconds; scales failure detection. [default: {_DEFAULTS.heartbeat_interval:g}]"),
     ] = None,
     hub_count: Annotated[int | None, typer.Option(help="Hubs per round. [default: by fleet size]")] = None,
-    update_limits: Annotated[
-        bool | None, typer.Option(help="Cap mistaken sample counts, and scale down oversized updates.")
-    ] = None,
+    update_limits: UpdateLimitsOption = None,
     acknowledgement: AcknowledgementOption = None,
     max_update_norm: MaxUpdateNormOption = None,
     seed: Annotated[int | None, typer.Option(min=0, help="Seed of the initial model. [default: 0]")] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Provision or resume a local fleet, run one process per peer and show its progress."""
-    options = {
-        "peers": peers,
-        "sites": sites,
-        "parameters": parameters,
-        "trainer": trainer,
-        "seed": seed,
-        "round_period": round_period,
-        "collect_timeout": collect_timeout,
-        "heartbeat_interval": heartbeat_interval,
-        "hub_count": hub_count,
-        "update_limits": update_limits,
-        "acknowledgement": acknowledgement,
-        "max_update_norm": max_update_norm,
-    }
-    given_options = {name: value for name, value in options.items() if value is not None}
+    given_options = select_given_options(locals(), FleetOptions.__struct_fields__)
     raise_interrupt_on_signal()
     with open_local_fleet(directory, given_options) as fleet:
         reporter = JsonReporter() if as_json else TextReporter(fleet, is_temporary=directory is None)

@@ -4,7 +4,7 @@ import contextlib
 import sys
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import Annotated, TypeAlias
+from typing import Annotated, Any, TypeAlias
 
 import msgspec
 import typer
@@ -30,12 +30,20 @@ AcknowledgementOption: TypeAlias = Annotated[
     Acknowledgement | None,
     typer.Option(help="Whether the second copy of an update is in its own site (the default) or in another."),
 ]
+UpdateLimitsOption: TypeAlias = Annotated[
+    bool | None, typer.Option(help="Cap mistaken sample counts, and scale down oversized updates.")
+]
 MaxUpdateNormOption: TypeAlias = Annotated[
     float | None,
     typer.Option(
         metavar="NORM", help="Largest L2 norm of an update's parameters. 0, the default, is no limit."
     ),
 ]
+
+
+def select_given_options(arguments: Mapping[str, Any], names: Iterable[str]) -> dict[str, Any]:
+    """Return those of a command's arguments, its locals(), that are in names and that the user has given."""
+    return {name: arguments[name] for name in names if arguments[name] is not None}
 
 
 def print_json(value: object) -> None:

@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from hubfleet.cli.common import AcknowledgementOption, MaxUpdateNormOption, escape_text
+from hubfleet.cli.common import AcknowledgementOption, MaxUpdateNormOption, UpdateLimitsOption, escape_text
 from hubfleet.cli.disk_forecast import describe_archive_growth
 from hubfleet.cli.roster_warnings import iterate_warnings
 from hubfleet.errors import ConfigurationError
@@ -16,9 +16,7 @@ from hubfleet.model.layout import Layout
 from hubfleet.provisioning.files import sync_file_system
 from hubfleet.provisioning.fleet import build_roster, create_fleet
 from hubfleet.provisioning.inventory import read_inventory
-from hubfleet.provisioning.link_bound import (
-    compute_link_bound,
-)
+from hubfleet.provisioning.link_bound import compute_link_bound
 from hubfleet.runtime.text import format_list
 from hubfleet.storage.local_disk import measure_free_bytes
 
@@ -44,9 +42,7 @@ def init_fleet(
     heartbeat_interval: Annotated[
         float, typer.Option(help="Seconds between heartbeats. The protocol's timeouts are multiples of it.")
     ] = _DEFAULTS.heartbeat_interval,
-    update_limits: Annotated[
-        bool, typer.Option(help="Cap mistaken sample counts, and scale down oversized updates.")
-    ] = True,
+    update_limits: UpdateLimitsOption = True,
     acknowledgement: AcknowledgementOption = None,
     max_update_norm: MaxUpdateNormOption = None,
     statistics: Annotated[

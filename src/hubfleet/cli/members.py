@@ -1,7 +1,8 @@
 """The members commands: show the roster, and change it with the admin key."""
 
+import dataclasses
 from pathlib import Path
-from typing import Annotated, Any, TypeAlias
+from typing import Annotated, TypeAlias
 
 import msgspec
 import typer
@@ -19,12 +20,16 @@ from hubfleet.cli.common import (
     JsonOption,
     MaxUpdateNormOption,
     PeerDirectoryOption,
+    UpdateLimitsOption,
     print_json,
     print_table,
+    select_given_options,
 )
 from hubfleet.cli.roster_operation import RosterOperation
 from hubfleet.errors import ConfigurationError
+from hubfleet.ledger.roster import Settings
 from hubfleet.provisioning.inventory import read_inventory
+from hubfleet.provisioning.roster_edit import SITE_COLUMNS
 from hubfleet.provisioning.validation import InventoryRow
 
 PRESENCE_LABELS = {True: "yes", False: "no", None: None}
@@ -129,20 +134,11 @@ def add_members(
     as_json: JsonOption = False,
 ) -> None:
     """Enrol NAME, or every new row of an inventory, and write a directory to copy to each box."""
-    cells: list[Any] = [
-        name,
-        site,
-        address,
-        api_address,
-        uplink_mbit,
-        downlink_mbit,
-        listen_address,
-        batch_bits,
-    ]
-    if inventory and all(cell is None for cell in cells):
+    cells = select_given_options(locals(), (field.name for field in dataclasses.fields(InventoryRow)))
+    if inventory and not cells:
         rows = read_inventory(inventory, is_partial=True)
     elif name and site and address and not inventory:
-        rows = [InventoryRow(*cells)]
+        rows = [InventoryRow(**cells)]
     else:
         raise ConfigurationError("give either NAME with --site and --address, or only --inventory")
     operation = RosterOperation.start(peer_directory, admin_directory, timeout, as_json)
@@ -196,9 +192,7 @@ def update_members(
         int | None, typer.Option(metavar="ROUNDS", help="Limits only new updates.")
     ] = None,
     heartbeat_interval: SecondsOption = None,
-    update_limits: Annotated[
-        bool | None, typer.Option(help="Cap mistaken sample counts, and scale down oversized updates.")
-    ] = None,
+    update_limits: UpdateLimitsOption = None,
     acknowledgement: AcknowledgementOption = None,
     max_update_norm: MaxUpdateNormOption = None,
     accept_update_loss: UpdateLossOption = None,
@@ -206,26 +200,12 @@ def update_members(
     as_json: JsonOption = False,
 ) -> None:
     """Change a peer's site or address, a site's link, or the round settings."""
-    link: dict[str, Any] = {
-        "uplink_mbit": uplink_mbit,
-        "downlink_mbit": downlink_mbit,
-        "batch_bits": batch_bits,
-    }
-    settings = {
-        "round_period": round_period,
-        "collect_timeout": collect_timeout,
-        "hub_count": hub_count,
-        "max_staleness": max_staleness,
-        "heartbeat_interval": heartbeat_interval,
-        "update_limits": update_limits,
-        "acknowledgement": acknowledgement,
-        "max_update_norm": max_update_norm,
-    }
-    has_link = any(value is not None for value in link.values())
-    if (address is not None and name is None) or (has_link and name is None and site is None):
+    link = select_given_options(locals(), SITE_COLUMNS)
+    settings = select_given_options(locals(), Settings.__struct_fields__)
+    if (address is not None and name is None) or (link and name is None and site is None):
         raise ConfigurationError("--address needs NAME, and a link option needs NAME or --site")
     has_peer_value = name is not None and (site, address) != (None, None)
-    if not (has_link or has_peer_value or inventory or any(value is not None for value in settings.values())):
+    if not (link or has_peer_value or inventory or settings):
         raise ConfigurationError("give a value to change; see `hubfleet members update --help`")
     rows = read_inventory(inventory, is_partial=True) if inventory else []
     operation = RosterOperation.start(peer_directory, admin_directory, timeout, as_json)
