@@ -12,7 +12,7 @@ import subprocess
 import weakref
 from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
-from typing import Annotated, Any, Self
+from typing import Annotated, Any
 
 import msgspec
 import psutil
@@ -46,13 +46,6 @@ class TrainerLimits(msgspec.Struct, frozen=True):
     memory_limit_mb: Annotated[float, msgspec.Meta(gt=0)] = msgspec.field(
         default_factory=lambda: psutil.virtual_memory().total // 2 // 10**6
     )
-
-    @classmethod
-    def from_settings(cls, settings: Mapping[str, Any]) -> Self:
-        try:
-            return msgspec.convert(dict(settings), cls)
-        except msgspec.ValidationError as error:
-            raise ConfigurationError(f"the [trainer] settings are invalid: {error}") from None
 
 
 class _SharedFile:
@@ -131,7 +124,7 @@ class _Worker:
     async def stop(self) -> str:
         """Kill the process group, and return why the process ended."""
         self._monitor.cancel()
-        self._kill_group()
+        kill_session(self._process.pid)
         self._connection.close()
         del self.model_file, self.vector_file  # The traceback of a failure keeps this object alive.
         with contextlib.suppress(subprocess.TimeoutExpired):
@@ -166,12 +159,9 @@ class _Worker:
                 )
                 break
             await asyncio.sleep(MONITOR_INTERVAL_SECONDS)
-        self._kill_group()
+        kill_session(self._process.pid)
         # Ends a pending request even if a forked child of the trainer still holds the other socket.
         self._connection.shutdown(socket.SHUT_RDWR)
-
-    def _kill_group(self) -> None:
-        kill_session(self._process.pid)
 
 
 class ProcessExecutor:
@@ -179,7 +169,10 @@ class ProcessExecutor:
         self, trainer_spec: str, name: str, site: str, settings: Mapping[str, Any], layout: Layout
     ) -> None:
         """Raises ConfigurationError for an invalid limit in settings."""
-        self._limits = TrainerLimits.from_settings(settings)
+        try:
+            self._limits = msgspec.convert(dict(settings), TrainerLimits)
+        except msgspec.ValidationError as error:
+            raise ConfigurationError(f"the [trainer] settings are invalid: {error}") from None
         self._start_message = messages.Start(
             trainer_spec, name, site, tomli_w.dumps(settings), layout.header, layout.kinds
         )

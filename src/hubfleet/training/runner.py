@@ -3,13 +3,13 @@
 import asyncio
 import functools
 import logging
-from collections.abc import Awaitable, Callable, Mapping
-from typing import Any, TypeVar
+from collections.abc import Callable, Mapping
+from typing import Any
 
 from hubfleet.errors import ConflictError, InvalidUpdateError, NotFoundError, PrunedError, UnavailableError
 from hubfleet.peer.peer import Peer
 from hubfleet.runtime.tasks import get_time, run_until_first
-from hubfleet.training.fitting import Executor, TrainerError
+from hubfleet.training.fitting import Executor, LocalUpdate, TrainerError
 from hubfleet.training.loader import BUILT_IN_FACTORIES, load_trainer, validate_trainer_spec
 from hubfleet.training.process_executor import ProcessExecutor
 from hubfleet.training.thread_executor import ThreadExecutor
@@ -22,7 +22,6 @@ MIN_RETRY_DELAY_SECONDS = 0.1
 MAX_RETRY_DELAY_SECONDS = 5.0
 
 _logger = logging.getLogger(__name__)
-_Result = TypeVar("_Result")
 
 
 class TrainingRunner:
@@ -99,13 +98,7 @@ class TrainingRunner:
                 )
             self._restart_delay = MIN_RESTART_DELAY_SECONDS
             if update:
-                if self._on_submit:
-                    self._on_submit(base_round)
-                await _retry_while_unavailable(
-                    lambda: self._peer.submit_update(
-                        base_round, update.sample_count, update.vector, update.metrics, record_hash
-                    )
-                )
+                await self._submit_update(base_round, update, record_hash)
         except TrainerError as error:
             self._delay_restart(error)
         except (ConflictError, InvalidUpdateError) as error:
@@ -117,22 +110,25 @@ class TrainingRunner:
             return update is not None
         return False
 
+    async def _submit_update(self, base_round: int, update: LocalUpdate, record_hash: bytes | None) -> str:
+        if self._on_submit:
+            self._on_submit(base_round)
+        delay = MIN_RETRY_DELAY_SECONDS
+        while True:
+            try:
+                return await self._peer.submit_update(
+                    base_round, update.sample_count, update.vector, update.metrics, record_hash
+                )
+            except UnavailableError as error:
+                _logger.info("retrying the update in %.1f s: %s", delay, error)
+            await asyncio.sleep(delay)
+            delay = min(2 * delay, MAX_RETRY_DELAY_SECONDS)
+
     def _delay_restart(self, error: TrainerError) -> None:
         self._report_error(str(error))
-        self._restart_time = asyncio.get_running_loop().time() + self._restart_delay
+        self._restart_time = get_time() + self._restart_delay
         self._restart_delay = min(2 * self._restart_delay, MAX_RESTART_DELAY_SECONDS)
 
     def _report_error(self, message: str) -> None:
         self._peer.trainer_error = message
         _logger.error("training failed: %s", message)
-
-
-async def _retry_while_unavailable(call: Callable[[], Awaitable[_Result]]) -> _Result:
-    delay = MIN_RETRY_DELAY_SECONDS
-    while True:
-        try:
-            return await call()
-        except UnavailableError as error:
-            _logger.info("retrying the update in %.1f s: %s", delay, error)
-        await asyncio.sleep(delay)
-        delay = min(2 * delay, MAX_RETRY_DELAY_SECONDS)
