@@ -1,12 +1,16 @@
-"""The routes that decide the members: roster changes, `hubfleet start` and `hubfleet recover`."""
+"""The routes that decide the members: roster changes, renewals, `hubfleet start` and `hubfleet recover`."""
 
+import asyncio
 from collections.abc import Mapping
+from typing import Annotated
 
+import msgspec
 from aiohttp import web
 
 from hubfleet.api.bodies import create_json_response, create_msgpack_response, read_msgpack_body
 from hubfleet.api.parameters import MAX_ROUND_NUMBER, parse_integer, parse_wait_seconds, read_query
-from hubfleet.api.schema import BadRequestError
+from hubfleet.api.schema import BadRequestError, BodyTooLargeError
+from hubfleet.errors import UnavailableError
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.change import SignedChange
 from hubfleet.ledger.errors import InvalidSignatureError
@@ -15,6 +19,14 @@ from hubfleet.peer.peer import Peer
 from hubfleet.peer.recovery_plan import FreezeOrder
 from hubfleet.peer.recovery_status import Installation, collect_recovery_status, install_recovery
 from hubfleet.peer.views import MemberView, RosterView
+from hubfleet.provisioning.renewal import MAX_BATCH_SIZE, Outcome, RenewalReply, RenewCertificate
+from hubfleet.runtime.tasks import run_concurrently
+
+_MAX_CONCURRENT_CALLS = 64
+_RETRY_HEARTBEATS = 0.25
+_renewal_decoder = msgspec.json.Decoder(
+    Annotated[list[RenewCertificate], msgspec.Meta(max_length=MAX_BATCH_SIZE)]
+)
 
 
 def _parse_flag(query: Mapping[str, str], name: str) -> bool:
@@ -24,12 +36,14 @@ def _parse_flag(query: Mapping[str, str], name: str) -> bool:
 class MemberRoutes:
     def __init__(self, peer: Peer) -> None:
         self._peer = peer
+        self._call_slots = asyncio.Semaphore(_MAX_CONCURRENT_CALLS)
 
     def list_definitions(self) -> list[web.RouteDef]:
         return [
             web.get("/v1/members", self.get_members),
             web.get("/v1/ledger", self.get_ledger),
             web.post("/v1/changes", self.submit_change),
+            web.post("/v1/certificates", self.relay_renewals),
             web.get("/v1/start", self.get_start_status, allow_head=False),
             web.post("/v1/start", self.found_fleet),
             web.get("/v1/recovery/survey", self.get_recovery_status, allow_head=False),
@@ -71,6 +85,38 @@ class MemberRoutes:
             await read_msgpack_body(request, SignedChange), timeout, skips_drain, is_repeated
         )
         return create_json_response(view, 200 if view.state == "committed" else 202)
+
+    async def relay_renewals(self, request: web.Request) -> web.Response:
+        try:
+            requests = _renewal_decoder.decode(await request.read())
+        except web.HTTPRequestEntityTooLarge:
+            raise BodyTooLargeError(
+                f"the body must have fewer than {request.client_max_size} bytes"
+            ) from None
+        except (msgspec.DecodeError, UnicodeError) as error:
+            raise BadRequestError(f"the body is not a list of renewal requests: {error}") from None
+        if not self._peer.components.context.messenger.is_started:
+            raise UnavailableError("the peer is starting")
+        outcomes = await run_concurrently(map(self._call_member, requests))
+        return create_json_response(outcomes)
+
+    async def _call_member(self, request: RenewCertificate) -> Outcome:
+        """Forward and retry the request for a member in record.live_peers: a renewal itself closes connections."""
+        context = self._peer.components.context
+        is_present = has_bit(context.ledger.record.live_peers, request.peer_id)
+        async with self._call_slots:
+            for retries_left in range(2 if is_present else 1, -1, -1):
+                try:
+                    reply, _ = await context.messenger.call(
+                        request.peer_id, request, RenewalReply, may_forward=is_present
+                    )
+                    return reply
+                except OSError as error:
+                    reason = str(error) or "timed out"
+                    if not retries_left or not isinstance(error, ConnectionError):
+                        break
+                await asyncio.sleep(_RETRY_HEARTBEATS * context.heartbeat_interval)
+        return reason
 
     async def get_start_status(self, request: web.Request) -> web.Response:
         await self._peer.wait_for_start()

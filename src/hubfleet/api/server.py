@@ -96,14 +96,12 @@ class _Connection(web.RequestHandler):
         self.request_time = get_time()
         self.long_poll: asyncio.Task[Any] | None = None
         """Cancelled with the connection. Any other handler finishes, since its slot bounds work in threads."""
+        self.first_request_timer = self._loop.call_later(FIRST_REQUEST_TIMEOUT_SECONDS, self.force_close)
         self._server = manager
-        self._first_request_timer: asyncio.TimerHandle | None = None
         self._watchdog: OutputWatchdog | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
-        loop = asyncio.get_running_loop()
-        self._first_request_timer = loop.call_later(FIRST_REQUEST_TIMEOUT_SECONDS, self.force_close)
         assert self.transport is not None
         self._watchdog = OutputWatchdog(self.transport)
         others = [
@@ -121,16 +119,11 @@ class _Connection(web.RequestHandler):
             watchdog.abort_transport()
 
     def connection_lost(self, exc: BaseException | None) -> None:
-        self.cancel_first_request_timer()
+        self.first_request_timer.cancel()
         self._abort_connection()
         if self.long_poll:
             self.long_poll.cancel()
         super().connection_lost(exc)
-
-    def cancel_first_request_timer(self) -> None:
-        if self._first_request_timer:
-            self._first_request_timer.cancel()
-            self._first_request_timer = None
 
     def log_exception(self, *args: object, **kwargs: object) -> None:
         # aiohttp raises this after a complete response, if the shutdown timeout expires in the same loop iteration.
@@ -214,7 +207,7 @@ def _create_access_check(token: str) -> Middleware:
         has_token = hmac.compare_digest(given_bytes, api_token)
         connection = request.protocol
         assert isinstance(connection, _Connection)
-        connection.cancel_first_request_timer()
+        connection.first_request_timer.cancel()
         connection.is_authenticated |= has_token
         connection.request_time = get_time()
         connection.long_poll = asyncio.current_task() if path == LONG_POLL_PATH else None

@@ -14,7 +14,6 @@ from typing import Any, Protocol
 
 import uvloop
 
-from hubfleet.api.certificate_routes import CertificateRoutes
 from hubfleet.api.member_routes import MemberRoutes
 from hubfleet.api.metrics import PeerMetrics
 from hubfleet.api.monitoring.monitor import FleetMonitor
@@ -159,13 +158,17 @@ async def _serve_peer(
         update_tracker, event_logger = UpdateTracker(peer, metrics), EventLogger(peer, monitor)
         routes = Routes(peer, metrics.registry, transfer_count).list_definitions()
         routes += list_monitoring_routes(monitor)
-        routes += CertificateRoutes(context).list_definitions()
         routes += MemberRoutes(peer).list_definitions()
         metrics.registry.register(certificates)
         token = await disk.run(directory.read_token)
-        with _explain_bind_error("api_address", config.api_address):
-            api = serve_api(routes, token, *parse_address(config.api_address), requires_local_address=is_new)
+        api = serve_api(routes, token, *parse_address(config.api_address), requires_local_address=is_new)
+        try:
             await resources.enter_async_context(api)
+        except OSError as error:
+            cause = (
+                os.strerror(error.errno) if error.errno and not isinstance(error, socket.gaierror) else error
+            )
+            raise ConfigurationError(f"cannot listen on api_address {config.api_address}: {cause}") from None
         logger.info(
             "started", extra={"listen_address": config.listen_address, "api_address": config.api_address}
         )
@@ -183,13 +186,3 @@ async def _is_original_store(peer: Peer) -> bool:
     while state.saved is None:  # A peer with a slow disk listens before it has read its state file.
         await asyncio.sleep(_LOAD_POLL_INTERVAL_SECONDS)
     return state.incarnation is not None
-
-
-@contextmanager
-def _explain_bind_error(setting_name: str, address: str) -> Iterator[None]:
-    try:
-        yield
-    except OSError as error:
-        is_system_error = error.errno and not isinstance(error, socket.gaierror)
-        cause = os.strerror(error.errno) if error.errno and is_system_error else str(error)
-        raise ConfigurationError(f"cannot listen on {setting_name} {address}: {cause}") from None

@@ -15,12 +15,11 @@ from hubfleet.distribution.archive_space import is_archive_full
 from hubfleet.ledger.bitmap import decode_bitmap, list_bits
 from hubfleet.ledger.genesis import FOUNDING_WINDOW_HOURS
 from hubfleet.ledger.ledger import Ledger
-from hubfleet.ledger.roster import Roster
+from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS, Roster
 from hubfleet.peer.views import StatusView
 from hubfleet.provisioning.validation import CATCH_UP_SECONDS
 from hubfleet.runtime.text import format_list
 
-MAX_COMMIT_GAP_SECONDS = 600.0  # Promise P5.
 CONDITION_LABELS = {
     Condition.FENCED: "fenced",
     Condition.STORAGE_ERROR: "disk error",
@@ -154,7 +153,7 @@ def diagnose_fleet(observation: Observation) -> Health:
         problems.append("no quorum has promised, so the disks may be slow")
     if phase == "too_few_voters":
         problems += _explain_missing_voters(observation)
-    max_gap = max(MAX_COMMIT_GAP_SECONDS, roster.settings.round_period + roster.settings.collect_timeout)
+    max_gap = max(COMMIT_INTERVAL_SECONDS, roster.settings.round_period + roster.settings.collect_timeout)
     is_overdue = observation.idle_seconds > max_gap and not observation.is_connecting
     if is_overdue:
         problems.append(f"no commit for {format_duration(observation.idle_seconds)}")
