@@ -45,7 +45,8 @@ def test_group_pauses_resumes_kills_and_restarts_by_name(tmp_path):
         wait_until(lambda: process.status() == psutil.STATUS_SLEEPING)
         group.kill("a")
         assert (group.list_running(), group.get_exit_code("a")) == (["b"], -signal.SIGKILL)
-        group.restart("a", "b")
+        group.kill("a", "b")
+        group.start("a", "b")
         assert group.list_running() == ["a", "b"]
         with pytest.raises(ValueError, match="already running"):
             group.start("a")

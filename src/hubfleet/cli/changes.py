@@ -19,6 +19,8 @@ from hubfleet.provisioning.admin_record import AdminRecord, update_record
 from hubfleet.provisioning.peer_directory import PeerDirectory
 
 DEFAULT_TIMEOUT_SECONDS = 600.0
+SURVEY_TIMEOUT_SECONDS = 900.0
+"""A survey waits for the timeout of every absent member, 256 at a time."""
 POLL_SECONDS = 1.0
 
 AdminDirectoryOption: TypeAlias = Annotated[

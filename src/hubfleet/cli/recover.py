@@ -10,7 +10,13 @@ import typer
 
 from hubfleet.api.admin_client import AdminClient
 from hubfleet.api.parameters import MAX_ROUND_NUMBER
-from hubfleet.cli.changes import AdminDirectoryOption, OutputOption, open_admin_directory, save_observation
+from hubfleet.cli.changes import (
+    SURVEY_TIMEOUT_SECONDS,
+    AdminDirectoryOption,
+    OutputOption,
+    open_admin_directory,
+    save_observation,
+)
 from hubfleet.cli.common import (
     JsonOption,
     PeerDirectoryOption,
@@ -30,8 +36,6 @@ from hubfleet.provisioning.recovery import RecoveryDraft
 from hubfleet.provisioning.validation import InventoryRow
 from hubfleet.runtime.text import format_list
 
-REQUEST_TIMEOUT_SECONDS = 900.0
-"""A survey waits for the timeout of every lost member, 256 at a time."""
 MAX_LISTED_COUNT = 20
 
 
@@ -56,7 +60,7 @@ def recover_fleet(
 ) -> None:
     """Continue this peer's history after a fork, a suspension, or the loss of a majority for good."""
     rows = read_inventory(inventory, is_partial=True) if inventory else []
-    client = AdminClient.from_peer_directory(peer_directory, REQUEST_TIMEOUT_SECONDS)
+    client = AdminClient.from_peer_directory(peer_directory, SURVEY_TIMEOUT_SECONDS)
     admin = open_admin_directory(admin_directory, peer_directory)
     if skips_verification:
         draft = RecoveryDraft(client.get_recovery_status(MAX_ROUND_NUMBER), rows)

@@ -4,7 +4,12 @@ import msgspec
 
 from hubfleet.api.admin_client import AdminClient
 from hubfleet.api.monitoring.diagnosis import format_count
-from hubfleet.cli.changes import AdminDirectoryOption, open_admin_directory, save_observation
+from hubfleet.cli.changes import (
+    SURVEY_TIMEOUT_SECONDS,
+    AdminDirectoryOption,
+    open_admin_directory,
+    save_observation,
+)
 from hubfleet.cli.common import JsonOption, PeerDirectoryOption, escape_text, print_json
 from hubfleet.errors import ConflictError
 from hubfleet.ledger.epoch import Epoch
@@ -14,9 +19,6 @@ from hubfleet.provisioning.admin import AdminDirectory
 from hubfleet.provisioning.admin_record import AdminRecord, read_record
 from hubfleet.runtime.text import format_list
 
-REQUEST_TIMEOUT_SECONDS = 900.0
-"""A survey waits for the timeout of every absent member, 256 at a time."""
-
 
 def start_fleet(
     peer_directory: PeerDirectoryOption, admin_directory: AdminDirectoryOption, as_json: JsonOption = False
@@ -25,7 +27,7 @@ def start_fleet(
 
     Use it only if no round has committed since `init` or that recovery.
     """
-    client = AdminClient.from_peer_directory(peer_directory, REQUEST_TIMEOUT_SECONDS)
+    client = AdminClient.from_peer_directory(peer_directory, SURVEY_TIMEOUT_SECONDS)
     admin = open_admin_directory(admin_directory, peer_directory)
     start_status = client.get_start_status()
     genesis = msgspec.structs.replace(admin.read_genesis(), checkpoint=start_status.checkpoint)

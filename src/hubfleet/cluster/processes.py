@@ -104,11 +104,6 @@ class ProcessGroup:
     def resume(self, *names: str) -> None:
         self._send_signal(names, signal.SIGCONT)
 
-    def restart(self, *names: str) -> None:
-        """Kill the named peers if they are running, then start them."""
-        self.kill(*names)
-        self.start(*names)
-
     def close(self) -> None:
         self.stop(*self._pids)
 

@@ -40,7 +40,9 @@ class Credentials:
         return self.certificate.public_bytes(serialization.Encoding.PEM)
 
     def encode_key(self) -> bytes:
-        return encode_key(self.key)
+        return self.key.private_bytes(
+            serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+        )
 
     def sign(self, purpose: str, data: bytes) -> bytes:
         scalars = decode_dss_signature(self.key.sign(encode_signed_data(purpose, data), _ECDSA))
@@ -99,12 +101,6 @@ def get_identity(certificate: x509.Certificate) -> Identity:
 
 def generate_key() -> ec.EllipticCurvePrivateKey:
     return ec.generate_private_key(ec.SECP256R1())
-
-
-def encode_key(key: ec.EllipticCurvePrivateKey) -> bytes:
-    return key.private_bytes(
-        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
-    )
 
 
 def read_certificate(path: Path) -> x509.Certificate:
