@@ -365,12 +365,7 @@ def test_full_archive_is_no_stall_while_a_cleanup_can_end_it(seed):
         assert (health.phase, health.round) == ("archive_full", via.ledger.round)
 
 
-IS_ON_THE_PATH = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the request waits for that peer"
-)
-
-
-@pytest.mark.parametrize("is_parent", [False, pytest.param(True, marks=IS_ON_THE_PATH)])
+@pytest.mark.parametrize("is_parent", [False, True])
 def test_problem_of_a_peer_that_falls_silent_is_named_until_it_is_unreachable(is_parent):
     """is_parent says that the observer's link towards the coordinator leads to the peer."""
     with run_fleet(3, 2, 2, round_period=60.0) as fleet:

@@ -9,6 +9,7 @@ import asyncio
 import math
 from collections import deque
 from contextlib import suppress
+from typing import NoReturn
 
 from hubfleet.api.monitoring.round_log import RoundLog
 from hubfleet.consensus.messages import Condition, Notice
@@ -19,8 +20,8 @@ from hubfleet.peer.peer import Peer
 from hubfleet.peer.round import Phase
 from hubfleet.provisioning.validation import CATCH_UP_SECONDS
 from hubfleet.runtime.buffers import Buffer
-from hubfleet.runtime.tasks import get_time
-from hubfleet.transport.channel import Message, RefusedError
+from hubfleet.runtime.tasks import get_time, run_until_first
+from hubfleet.transport.channel import Channel, Message, RefusedError
 from hubfleet.transport.messenger import Reply
 
 CACHE_HEARTBEATS = 0.5
@@ -144,8 +145,17 @@ class FleetStatusExchange:
             parent = None
         if parent is None:
             raise RefusedError("this peer follows no coordinator")
-        timeout = self._context.settings.request_timeout
-        return (await parent.call(GetFleetStatus(), tuple[FleetStatus, float], timeout))[0]
+        call = parent.call(
+            GetFleetStatus(), tuple[FleetStatus, float], self._context.settings.request_timeout
+        )
+        return (await run_until_first(call, self._check_parent(parent)))[0]
+
+    async def _check_parent(self, parent: Channel) -> NoReturn:
+        """Raise once a heartbeat has arrived on another link, since parent may be paused."""
+        follower = self._components.follower
+        await follower.heartbeat_received.wait()
+        await follower.heartbeat_received.wait_until(lambda: follower.parent is not parent)
+        raise RefusedError("the link towards the coordinator has changed")
 
     def _is_liveness_check_starting(self) -> bool:
         """Return whether answers are about to arrive.
