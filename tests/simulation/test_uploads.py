@@ -1,10 +1,13 @@
 """Faults during the upload of a batch. The uplink of the first site needs about a minute for one."""
 
+import asyncio
 import dataclasses
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
+from hubfleet.aggregation.vector_store import VectorKind
 from hubfleet.errors import InvalidUpdateError, UnavailableError
 from hubfleet.ledger.roster import Settings
 from hubfleet.peer.hub_assignment import HubAssignment
@@ -55,8 +58,10 @@ def test_upload_keeps_its_encoding_if_batch_bits_change_before_a_holder_is_lost(
         )
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_holder_that_restarts_in_mid_upload_gets_its_chunks_again_and_stays_a_hub(monkeypatch, seed):
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("is_restart_noticed", [False, True])
+def test_holder_that_restarts_in_mid_upload_delays_no_update(monkeypatch, is_restart_noticed, seed):
+    """The coordinator replaces a hub that answers a heartbeat before its quorum read ends. Any other stays a hub."""
     with Simulation(create_slow_site_config(collect_timeout=180.0), seed) as simulation:
         # The other sites submit after the restart, since a submitted batch is not offered again under its plan.
         simulation.workload.fixed_training_times |= dict.fromkeys(simulation.hosts[2:], 55.0)
@@ -65,14 +70,42 @@ def test_holder_that_restarts_in_mid_upload_gets_its_chunks_again_and_stays_a_hu
         hubs, holder = simulation.find_hosts_with_role("hub"), find_host_with_role(simulation, "hub")
         assert simulation.history.latest_round == 0
 
-        with monkeypatch.context() as patches:  # The coordinator replaces a hub that it sees recovering.
-            patches.setattr(HubAssignment, "find_unusable", lambda *arguments: 0)
+        with monkeypatch.context() as patches:
+            if not is_restart_noticed:
+                patches.setattr(HubAssignment, "find_unusable", lambda *arguments: 0)
             holder.kill()
             holder.start()
             simulation.run_for(simulation.settings.request_timeout)
 
         view = run_to_round(simulation, 1)
-        assert (set(view.hubs), len(view.updates)) == ({hub.name for hub in hubs}, len(simulation.hosts))
+        assert {hub.name for hub in hubs} - set(view.hubs) <= ({holder.name} if is_restart_noticed else set())
+        assert (len(view.hubs), len(view.updates)) == (len(hubs), len(simulation.hosts))
+
+
+def test_first_copy_of_a_batch_ends_once_another_vector_has_left_its_only_holder(monkeypatch):
+    """The relay's further batches wait for that copy."""
+    with Simulation(create_config((Site(3, 100.0, 100.0),) * 2), 0) as simulation:
+        run_to_round(simulation, 1)
+        sender, holder = simulation.hosts[:2]
+        holder_client = sender.peer.components.replicator._holder_client
+        monkeypatch.setattr(
+            holder_client, "copy_vector", lambda *arguments: asyncio.sleep(60.0, (holder.id, []))
+        )
+        vector = SimpleNamespace(
+            manifest=SimpleNamespace(base_round=1, updates=[SimpleNamespace(id="0-1-00")])
+        )
+
+        async def send_batch(peer):
+            asyncio.get_running_loop().call_later(
+                1.0, holder_client._routes.suspect, holder.id, TimeoutError(), 0.0
+            )
+            return await holder_client.keep_vector(
+                vector, VectorKind.BATCH, [holder.id], lambda holder_id: None
+            )
+
+        start_time = simulation.now
+        assert simulation.call_peer(sender, send_batch) == []
+        assert simulation.now - start_time <= 1.0 + simulation.settings.heartbeat_interval
 
 
 def test_acknowledgement_waits_for_a_copy_that_makes_progress():

@@ -49,9 +49,11 @@ class HolderClient:
                 return []  # Another vector of this peer has left holder, which is as slow for this one.
             try:
                 copy = self.copy_vector(vector, kind, [holder, *backups], may_forward)
-                holder, conflicts = await (
-                    run_until_first(copy, self._check_rounds(monitor, holder)) if monitor else copy
-                )
+                if monitor:
+                    copy = run_until_first(copy, self._check_rounds(monitor, holder))
+                elif kind == VectorKind.BATCH and not backups:
+                    copy = run_until_first(copy, self._check_timeouts(holder))
+                holder, conflicts = await copy
                 if conflicts:
                     return conflicts
                 if monitor:
@@ -77,6 +79,12 @@ class HolderClient:
         while True:
             await asyncio.sleep(self._context.heartbeat_interval)
             monitor.check_rounds(holder, get_time() - start_time)
+
+    async def _check_timeouts(self, holder: int) -> NoReturn:
+        """Run beside the first copy of a batch that has no backup. A relay's further batches wait for that copy."""
+        while not self._routes.has_timed_out(holder):
+            await asyncio.sleep(self._context.heartbeat_interval)
+        raise TimeoutError("another vector of this peer has left the holder")
 
     async def copy_vector(
         self, vector: Vector, kind: VectorKind, holders: Sequence[int], may_forward: bool = False
