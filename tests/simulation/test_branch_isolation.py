@@ -7,6 +7,7 @@ import pytest
 
 from hubfleet.aggregation.vector_store import Vector, VectorKind
 from hubfleet.errors import ConflictError, InvalidUpdateError
+from hubfleet.ledger.settled_lists import LIST_LENGTH
 from hubfleet.peer import rejoin
 from hubfleet.transport.channel import RefusedError
 from simulator import store
@@ -157,9 +158,13 @@ def test_stored_update_for_an_abandoned_round_without_a_stored_record_is_moved_a
         run_rounds(simulation, simulation.hosts, 3)
 
         view = simulation.call_peer(host, lambda peer: peer.get_update(update_id))
-        assert (view.state, view.holders) == ("deferred", [])
+        assert (view.state, view.holders, view.is_lost) == ("deferred", [], True)
         files = host.disk.files.get_files()
         assert any(path.startswith("abandoned/") and path.endswith(update_id) for path in files)
+
+        run_rounds(simulation, simulation.hosts, LIST_LENGTH + simulation.settings.max_staleness + 2)
+
+        assert simulation.call_peer(host, lambda peer: peer.get_update(update_id)).state == "rejected"
 
 
 @pytest.mark.parametrize("lost_round_count", [1, 2])
