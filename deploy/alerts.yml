@@ -53,7 +53,7 @@ groups:
         expr: sum by (job) (hubfleet_expired_updates) > 0 or max by (job) (hubfleet_fleet_has_expired_update) > 0
         labels: {severity: critical, promise: P3}
         annotations:
-          summary: An acknowledged update expired, since its owner lost its copy and the other one returned too late.
+          summary: An acknowledged update is lost, since its owner lost its copy and the other one was lost too or returned too late.
       # A peer that is cut off does not see the rounds that its updates miss.
       - alert: HubfleetUpdateAging
         expr: >

@@ -1,5 +1,6 @@
 """An update expires only if its owner has lost its store. Its holder reports that, and its state is found cheaply."""
 
+import random
 import re
 
 import numpy as np
@@ -80,6 +81,30 @@ def test_holder_that_was_off_reports_the_expired_update_of_a_wiped_owner_and_not
     assert list_rejections(fleet, holder) == [(expired_id, "expired")]
     assert read_metric(fleet.clients[holder], "expired_updates") == 1
     assert "1 update expired on this peer" in run_through_peer(fleet, holder, "status").stdout
+
+
+def test_update_that_is_rejected_as_lost_is_reported_once_like_an_expired_one(
+    create_workload: WorkloadFactory,
+) -> None:
+    workload = create_workload(collect_timeout=NO_COLLECT_TIMEOUT)
+    fleet = workload.fleet
+    owner, holder, via, *_ = fleet.names
+    update_id = defer_update(workload, owner, holder, workload.run_rounds())
+    workload.run_rounds()
+    fleet.stores[owner].flip_bit(f"updates/{update_id}", random.Random(0))
+    fleet.stores[holder].wipe()
+    fleet.start(owner, holder)
+    workload.wait_until_voting(owner)
+    workload.run_rounds(14)
+
+    workload.run_rounds_until(lambda: fleet.clients[via].get_update_status(update_id).reason, "the rejection")
+
+    wait_until(
+        lambda: f"updates expired on: {owner}" in fleet.clients[via].get_health().problems, "the report"
+    )
+    assert f"update {update_id} is rejected: lost" in (fleet.directory / "logs" / f"{owner}.log").read_text()
+    assert read_metric(fleet.clients[owner], "expired_updates") == 1
+    assert list_rejections(fleet, via) == [(update_id, "lost")]
 
 
 def test_state_of_an_expired_update_costs_a_fraction_of_the_records_of_its_window(

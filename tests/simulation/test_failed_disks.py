@@ -262,6 +262,7 @@ def test_update_with_two_damaged_copies_is_reported_as_lost_and_rejected_once_it
             simulation.hosts
         )
         for host in pair:
+            assert host.get_status().expired_update_count == 1
             assert not host.disk.files.find_inode(path)
 
 

@@ -722,13 +722,11 @@ class VectorStore:
             if key is None or ledger.settled.is_open(key):
                 continue
             is_unloaded = self._unloaded_names.pop(name, None) is not None
-            if not ledger.settled.is_known_settled(key):
+            if is_unloaded or not ledger.settled.is_known_settled(key):  # It may be lost, or expired.
                 was_open = previous.timeline_id == ledger.timeline_id and previous.settled.is_open(key)
                 self.closed_entries[name] = previous.round if was_open else 0
                 if is_unloaded:
                     self.changed.notify()
-            elif is_unloaded:
-                self._context.tasks.spawn(self._remove_paths([f"{UPDATE_DIRECTORY}/{name}"]))
         self.remove([entry for entry in self.entries.values() if not self.is_open(entry.manifest)])
 
 

@@ -268,6 +268,7 @@ def _fetch_updates(
         for update_id in (client.list_held_updates() if state in (None, UpdateState.DEFERRED) else ())
         if client.get_update_status(update_id).state == "deferred"
     }
+    rejected_ids = set()
     if state != UpdateState.DEFERRED:
         for view in _fetch_rounds(client, first_round, last_round, missing_rounds):
             for update in view.updates:
@@ -275,6 +276,7 @@ def _fetch_updates(
                 yield update.update_id, UpdateOutcome(UpdateState.COMMITTED, view.round), update
             for rejection in view.rejected:
                 deferred_ids.pop(rejection.update_id, None)
+                rejected_ids.add(rejection.update_id)
                 yield (
                     rejection.update_id,
                     UpdateOutcome(UpdateState.REJECTED, view.round, rejection.reason),
@@ -282,10 +284,11 @@ def _fetch_updates(
                 )
     if state in (None, UpdateState.REJECTED, UpdateState.UNKNOWN):
         for expiry in client.list_expired_updates():
-            expiry_round = (
-                expiry.report_round
-            )  # It can be old, so only an explicit range of rounds leaves it out.
-            if (first_round or 0) <= expiry_round and (last_round is None or expiry_round <= last_round):
+            expiry_round = expiry.report_round  # It can be old, so only an explicit range leaves it out.
+            is_in_range = (first_round or 0) <= expiry_round and (
+                last_round is None or expiry_round <= last_round
+            )
+            if is_in_range and expiry.update_id not in rejected_ids:  # A record lists a lost update too.
                 deferred_ids.pop(expiry.update_id, None)
                 yield (
                     expiry.update_id,

@@ -17,6 +17,7 @@ from hubfleet.ledger.settled_lists import SettledLists
 from hubfleet.ledger.size_history import LegacyScale, SizeHistory, convert_legacy_scales
 from hubfleet.runtime.buffers import DIGEST_SIZE, Buffer, compute_block_digests, compute_digest
 
+LOST_REASON = "lost"  # Of the Rejection of an update of which no member has any data.
 MAX_SAMPLE_COUNT = 2**40
 MIN_CHUNK_BYTES = 8 * 2**10
 USUAL_CHUNK_BYTES = 256 * 2**10

@@ -1,4 +1,4 @@
-"""Reports each update that expired while this peer held a copy (promise P3).
+"""Reports each update that expired, or was rejected as lost, while this peer had a file of it (promise P3).
 
 An update expires only if its owner has lost its own copy, and its later updates have closed the key. No record lists
 it, so only its holders can know of it. The vector store keeps the file until the outcome is known and reported, and
@@ -17,7 +17,7 @@ from hubfleet.context import PeerContext
 from hubfleet.distribution.history import History
 from hubfleet.errors import PrunedError, UnavailableError
 from hubfleet.ledger.change import MIN_ROUND_SECONDS
-from hubfleet.ledger.record import RoundNumber, parse_update_key
+from hubfleet.ledger.record import LOST_REASON, RoundNumber, parse_update_key
 from hubfleet.peer.update_outcomes import UpdateOutcomes
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, collect_responses, get_time
@@ -31,6 +31,7 @@ EXPIRY_LOG_PATH = "expired"
 MAX_EXPIRY_COUNT = 1024
 RECENT_SECONDS = 3600.0
 """How long an expiry counts in StatusView.expired_update_count."""
+LOSS_REASONS = ("expired", LOST_REASON)
 UNKNOWN_OUTCOME_REASON = "expired, unless a round that is no longer stored settled it"
 """Part of the store format."""
 MAX_RETRY_HEARTBEATS = 150
@@ -132,14 +133,16 @@ class ExpiryLog:
                 retry_heartbeats = 1 if is_done else min(2 * retry_heartbeats, MAX_RETRY_HEARTBEATS)
 
     async def _resolve_update(self, update_id: str, open_round: int) -> bool:
-        """Report the update if it expired. Return False if its outcome cannot be found now."""
+        """Report the update if it expired or is lost. Return False if its outcome cannot be found now."""
         key = parse_update_key(update_id)
         assert key is not None
         try:
-            if (await self._outcomes.find_outcome(update_id, key, open_round)).reason == "expired":
-                self.report_expiry(update_id)
+            reason = (await self._outcomes.find_outcome(update_id, key, open_round)).reason
+            if reason in LOSS_REASONS:
+                self.report_expiry(update_id, reason)
         except PrunedError:
-            self.report_expiry(update_id, UNKNOWN_OUTCOME_REASON)
+            if not self._context.ledger.settled.is_known_settled(key):
+                self.report_expiry(update_id, UNKNOWN_OUTCOME_REASON)
         except UnavailableError as error:
             logger.info("the outcome of update %s is not known yet: %s", update_id, error)
             return False

@@ -38,7 +38,7 @@ from hubfleet.distribution.archive_progress import compute_progress
 from hubfleet.distribution.archive_space import is_archive_full
 from hubfleet.integrity.checksum import Projector
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, has_bit, make_bitmap
-from hubfleet.ledger.record import EncodedRecord, Rejection, Update, UpdateKey
+from hubfleet.ledger.record import LOST_REASON, EncodedRecord, Rejection, Update, UpdateKey
 from hubfleet.overlay.plan import PHASE_ONE_HEARTBEATS, Draft, DraftProgress, DraftResult
 from hubfleet.peer.hub_assignment import ExtendHubs, HubAssignment
 from hubfleet.peer.round_content import RoundContent
@@ -53,7 +53,6 @@ STALL_TIMEOUT_FACTOR = 10  # Failure timeouts without any progress, before the c
 MAX_SELECTIVE_BALLOT_NUMBER = 3  # After it, a suspect coordinator stays, since no better peer may ever stand.
 MEASUREMENT_SHARE = 0.2  # Of the time that replacing a hub takes, for measuring the rate of its export.
 MAX_LATE_FAILOVER_COUNT = 3  # See Heartbeat.late_failover_count.
-LOST_REASON = "lost"
 
 
 class Phase(enum.IntEnum):

@@ -8,6 +8,7 @@ from contextlib import suppress
 from hubfleet.api.metrics import PeerMetrics
 from hubfleet.errors import HubfleetError, PrunedError
 from hubfleet.ledger.record import parse_update_key
+from hubfleet.peer.expiry_log import LOSS_REASONS
 from hubfleet.peer.peer import Peer
 from hubfleet.runtime.tasks import get_time, run_concurrently
 
@@ -65,9 +66,9 @@ class UpdateTracker:
         except PrunedError:
             del self._submit_times[update_id]
             return
-        if update.reason == "expired":  # The local copy may have been damaged, and dropped before it expired.
+        if update.reason in LOSS_REASONS:  # The local copy may have been damaged, and dropped before.
             del self._submit_times[update_id]
-            self._peer.components.expiry_log.report_expiry(update_id)
+            self._peer.components.expiry_log.report_expiry(update_id, update.reason)
         elif update.round is None or update.state == "rejected":
             del self._submit_times[update_id]
             self._rejected_ids.append(update_id)
