@@ -76,7 +76,7 @@ def plant_quorum_of_hubs(monkeypatch):
 
 
 def plant_missing_fence(monkeypatch):
-    monkeypatch.setattr(DurableState, "set_fence", lambda self, reason: None)
+    monkeypatch.setattr(DurableState, "set_fence", lambda self, reason, timeline_id=b"": None)
 
 
 def plant_pruning_before_confirmation(monkeypatch):

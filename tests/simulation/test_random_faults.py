@@ -2,11 +2,11 @@
 
 import errno
 import re
+from dataclasses import replace
 from types import SimpleNamespace
 
 import msgspec
 import pytest
-from hubfleet.peer.absent_holders import CopyLossTracker
 
 from hubfleet.aggregation import vector_store
 from hubfleet.aggregation.vector_store import VectorStore
@@ -16,6 +16,7 @@ from hubfleet.distribution.archive_drain import ArchiveDrain, DrainReport
 from hubfleet.distribution.archive_space import ArchiveSpace
 from hubfleet.integrity.checksum import Projector
 from hubfleet.integrity.faults import FaultTable
+from hubfleet.peer import member_drain
 from hubfleet.peer.member_drain import MemberDrain
 from hubfleet.peer.peer import Peer
 from hubfleet.storage import durable
@@ -110,8 +111,13 @@ def plant_unread_updates(monkeypatch):
     monkeypatch.setattr(VectorStore, "_read_device_block", lambda *args: None)
 
 
-def plant_trust_in_reimaged_holders(monkeypatch):
-    monkeypatch.setattr(CopyLossTracker, "list_lossy_peers", lambda tracker: ())
+def plant_removal_that_ignores_silent_holders(monkeypatch):
+    explain_refusal = member_drain.explain_refusal
+    monkeypatch.setattr(
+        member_drain,
+        "explain_refusal",
+        lambda ledger, change, loss: explain_refusal(ledger, change, replace(loss, unverified_owners=())),
+    )
 
 
 def plant_trust_in_an_old_round_list(monkeypatch):
@@ -145,7 +151,7 @@ def plant_trust_in_an_old_round_list(monkeypatch):
         (plant_deletion_to_free_space, "shrink_disks", "P2 .* removes archive/"),
         (plant_removal_without_drain, "remove_holders", "removal"),
         (plant_unread_updates, "fail_disk_of_isolated_holder", "P3 .* is not replaced"),
-        (plant_trust_in_reimaged_holders, "remove_partner_of_reimaged_host", "removal"),
+        (plant_removal_that_ignores_silent_holders, "remove_partner_of_reimaged_host", "removal"),
     ],
 )
 def test_random_fault_exposes_the_planted_bug(monkeypatch, plant_bug, fault_name, message_pattern):
