@@ -415,7 +415,7 @@ def test_quorum_metric_counts_only_peers_that_can_vote(site, expected_value):
             host.set_disk_full(True)
         fleet.simulation.run_for(2 * SETTLE_SECONDS)
         for host in fleet.hosts * 5:
-            registry = host.loop.call_now(partial(PeerMetrics, host.peer, lambda: None)).registry
+            registry = host.loop.call_now(partial(PeerMetrics, host.peer)).registry
             assert (
                 host.loop.call_now(partial(registry.get_sample_value, "hubfleet_has_quorum"))
                 == expected_value
