@@ -45,7 +45,7 @@ def check_seeded_weights(
     views: Sequence[RoundView], read_model: Callable[[int], bytes], scenario: Scenario
 ) -> Iterator[Violation]:
     try:
-        verify_rounds(views, read_model, scenario.seed, scenario.precision)
+        verify_rounds(views, read_model, scenario.seed, scenario.precision, scenario.max_update_norm)
     except VerificationError as error:
         yield Violation("P3", "weights", str(error))
 
@@ -122,6 +122,7 @@ class ApiLoad:
         self, history: History, views: Sequence[RoundView], read_model: Callable[[int], bytes]
     ) -> Iterator[Violation]:
         indexes = {name: index for index, name in enumerate(history.site_by_peer)}
+        clip_factor = min(1.0, self._scenario.max_update_norm)  # Every delta has the norm 1.
         models = (safetensors.numpy.load(read_model(view.round))[TENSOR_NAME] for view in views)
         for view, (previous, actual) in zip(views[1:], pairwise(models), strict=True):
             expected = previous.astype(np.float64)
@@ -132,7 +133,7 @@ class ApiLoad:
                         indexes[update.peer], len(indexes), update.base_round
                     )
                     weight = compute_weight(update.sample_count, update.base_round, view.round)
-                    expected[coordinate] += weight / total_sample_count
+                    expected[coordinate] += clip_factor * weight / total_sample_count
             wrong = np.flatnonzero(~np.isclose(actual, expected, rtol=2e-6, atol=0))
             if wrong.size:
                 message = (

@@ -1,6 +1,7 @@
 """The scenario file: the fleet, its network, the load and the faults. docs/testbed.md lists every key."""
 
 import csv
+import math
 import tomllib
 from collections.abc import Sequence
 from contextlib import suppress
@@ -140,6 +141,10 @@ class Scenario(_Table, frozen=True):
     def precision(self) -> str:
         """Select the error bounds for the weights. A fleet without that setting is exact."""
         return msgspec.to_builtins(self.settings).get("precision", "exact")
+
+    @property
+    def max_update_norm(self) -> float:
+        return self.settings.max_update_norm or math.inf
 
 
 def _apply_override(document: dict[str, Any], override: str) -> None:

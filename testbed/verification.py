@@ -22,6 +22,8 @@ EXACT_MAX_ERROR = 2**-19
 COMPACT_RMS_ERROR = 1 / 3
 """Of the RMS of the tensor's change in the round."""
 MAX_BIAS_STANDARD_ERRORS = 6
+CLIP_FACTOR_TOLERANCE = 1e-4
+"""Relative. The fleet measures a delta after the trainer has rounded weights + delta to float32."""
 
 
 class VerificationError(Exception):
@@ -29,7 +31,11 @@ class VerificationError(Exception):
 
 
 def verify_rounds(
-    views: Sequence[RoundView], read_model: Callable[[int], bytes], seed: int, precision: str = "exact"
+    views: Sequence[RoundView],
+    read_model: Callable[[int], bytes],
+    seed: int,
+    precision: str = "exact",
+    max_update_norm: float = math.inf,
 ) -> float:
     """Check consecutive rounds, each against the one before it, and return the largest weight error.
 
@@ -46,7 +52,8 @@ def verify_rounds(
                 raise VerificationError(f"round {view.round} repeats update {update.update_id}")
             settled_keys.add((update.peer, update.base_round))
         weights = _read_weights(view, read_model)
-        max_error = max(max_error, _verify_round(view, previous_weights, weights, seed, precision))
+        error = _verify_round(view, previous_weights, weights, seed, precision, max_update_norm)
+        max_error = max(max_error, error)
         previous_weights = weights
     return max_error
 
@@ -77,21 +84,33 @@ def _verify_round(
     weights: Mapping[str, NDArray[Any]],
     seed: int,
     precision: str,
+    max_update_norm: float,
 ) -> float:
     shapes = {name: tensor.shape for name, tensor in previous_weights.items()}
     if {name: tensor.shape for name, tensor in weights.items()} != shapes:
         raise VerificationError(f"the tensors of round {view.round} differ from those of its parent")
     parameter_count = sum(map(math.prod, shapes.values()))
     noises = [get_noise(seed, u.peer, u.base_round, parameter_count) for u in view.updates]
-    total_noise = np.zeros_like(get_noise(seed, "", 0, parameter_count), np.float64)
-    for coefficient, noise in zip(_compute_coefficients(view, seed), noises, strict=True):
-        for total, row in zip(total_noise, noise, strict=True):
-            total += np.multiply(row, coefficient, dtype=np.float64)
 
     def compute_delta(name: str, noise: Sequence[NDArray[Any]]) -> NDArray[np.float64]:
         delta = np.zeros(shapes[name])
         add_delta(delta, name, seed, noise)
         return delta
+
+    for update, noise in zip(view.updates, noises, strict=True):
+        expected_factor = 1.0
+        if max_update_norm < math.inf:  # The norms cost peers x parameters.
+            norm = math.hypot(*(np.linalg.norm(compute_delta(name, noise)) for name in shapes))
+            expected_factor = min(1.0, max_update_norm / norm)
+        if not math.isclose(update.clip_factor, expected_factor, rel_tol=CLIP_FACTOR_TOLERANCE):
+            raise VerificationError(
+                f"update {update.update_id} has clip_factor {update.clip_factor}, expected {expected_factor}"
+            )
+
+    total_noise = np.zeros_like(get_noise(seed, "", 0, parameter_count), np.float64)
+    for coefficient, noise in zip(_compute_coefficients(view, seed, max_update_norm), noises, strict=True):
+        for total, row in zip(total_noise, noise, strict=True):
+            total += np.multiply(row, coefficient, dtype=np.float64)
 
     max_error = 0.0
     for name, actual in weights.items():
@@ -134,12 +153,14 @@ def _is_compact(errors: NDArray[np.float64], change: NDArray[np.float64]) -> boo
     )
 
 
-def _compute_coefficients(view: RoundView, seed: int) -> list[float]:
-    """Return the factor of each update's delta. The workload gives no reason to cap or clip an update."""
+def _compute_coefficients(view: RoundView, seed: int, max_update_norm: float) -> list[float]:
+    """Return the factor of each update's delta. The workload gives no other reason to cap or clip an update."""
     total_sample_count, coefficients = sum(update.sample_count for update in view.updates), []
     for update in view.updates:
         sample_count = compute_sample_count(seed, update.peer, update.base_round)
         weight = compute_weight(sample_count, update.base_round, view.round)
+        if max_update_norm < math.inf:
+            weight *= update.clip_factor
         if update.sample_count != sample_count or not math.isclose(update.weight, weight):
             raise VerificationError(
                 f"update {update.update_id} has sample_count {update.sample_count} and weight "

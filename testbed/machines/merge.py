@@ -91,7 +91,9 @@ def merge_records(
     delta_probes = {
         (e.peer, e.base_round, e.sample_count): e.probe for e in iterate_events(records, Submitted)
     }
-    history.violations += check_probes(history.rounds, model_probes, delta_probes)
+    history.violations += check_probes(
+        history.rounds, model_probes, delta_probes, bool(scenario.settings.max_update_norm)
+    )
     return history
 
 

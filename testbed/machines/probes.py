@@ -28,8 +28,12 @@ def check_probes(
     rounds: Mapping[int, RoundView],
     model_probes: Mapping[int, bytes],
     delta_probes: Mapping[tuple[str, int, int], bytes],
+    has_max_update_norm: bool = False,
 ) -> Iterator[Violation]:
-    """delta_probes is keyed by peer, base round and sample count. Other checks report a missing probe."""
+    """delta_probes is keyed by peer, base round and sample count. Other checks report a missing probe.
+
+    A probe does not give a delta's norm, so with has_max_update_norm the record's clip factors are trusted.
+    """
 
     def decode_probe(probe: bytes) -> np.ndarray:
         return np.frombuffer(probe, np.float32).astype(np.float64)
@@ -41,6 +45,8 @@ def check_probes(
             continue
         weights = np.array([compute_weight(count, base, view.round) for _, base, count in keys])
         weights /= sum(count for _, _, count in keys)
+        if has_max_update_norm:
+            weights *= [update.clip_factor for update in view.updates]
         deltas = np.array([decode_probe(delta_probes[key]) for key in keys])
         previous, actual = (decode_probe(model_probes[view.round - age]) for age in (1, 0))
         errors = np.abs(actual - previous - weights @ deltas)

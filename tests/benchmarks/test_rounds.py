@@ -64,6 +64,22 @@ def create_round_event(time, round_number, model_hash=""):
     return RoundEvent(time, round_number, model_hash, 0, 0, 0, 0)
 
 
+def test_verification_recomputes_the_clip_factor_of_max_update_norm():
+    update = create_update("a", 1, 2)
+    _, read_model = create_history([update], [update])
+    before, after = (safetensors.numpy.load(read_model(number)) for number in (1, 2))
+    norm = math.hypot(*(np.linalg.norm(after[name] - before[name]) for name in before))
+    clipped = msgspec.structs.replace(update, clip_factor=0.5, weight=update.weight / 2)
+
+    verify_rounds(*create_history([clipped], [clipped]), SEED, max_update_norm=norm / 2)
+    verify_rounds(*create_history([update], [update]), SEED, max_update_norm=2 * norm)
+    for listed, max_update_norm in ((clipped, math.inf), (clipped, 0.51 * norm), (update, norm / 2)):
+        with pytest.raises(VerificationError, match="has clip_factor"):
+            verify_rounds(*create_history([listed], [listed]), SEED, max_update_norm=max_update_norm)
+    with pytest.raises(VerificationError, match="weights of round 2 are wrong"):
+        verify_rounds(*create_history([clipped], [update]), SEED, max_update_norm=norm / 2)
+
+
 def test_verification_finds_the_smallest_of_4000_updates_missing_or_doubled():
     updates = sorted(
         (create_update(f"p{i}", i % 2, 2) for i in range(4000)), key=lambda update: update.weight

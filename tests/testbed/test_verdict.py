@@ -13,6 +13,7 @@ import safetensors.numpy
 from msgspec.structs import replace
 
 from hubfleet.audit.checks import RoundClaim, Violation
+from hubfleet.ledger.roster import Settings
 from hubfleet.peer.views import IncludedUpdate, RejectedUpdate, RoundView, UpdateView
 from promise_check.record import RECORD_NAME
 from testbed.connectivity import iterate_cuts
@@ -357,5 +358,20 @@ def test_weights_show_each_update_exactly_once(coordinate: int, value: float, is
     load = ApiLoad(Scenario(fleet=FleetTable(parameter_count=15)))
 
     violations = list(load.check_weights(history, list(history.rounds.values())[:3], files.__getitem__))
+
+    assert [violation.check for violation in violations] == ([] if is_valid else ["weights"])
+
+
+@pytest.mark.parametrize(
+    ("max_update_norm", "clip_factor", "is_valid"), [(0.5, 0.5, True), (0.5, 1.0, False), (2.0, 1.0, True)]
+)
+def test_weights_follow_max_update_norm(max_update_norm: float, clip_factor: float, is_valid: bool) -> None:
+    history = create_history()
+    models = [np.full(5, 0.2 * clip_factor * number, np.float32) for number in range(2)]
+    files = [safetensors.numpy.save({TENSOR_NAME: model}) for model in models]
+    settings = Settings(max_update_norm=max_update_norm)
+    load = ApiLoad(Scenario(fleet=FleetTable(parameter_count=5), settings=settings))
+
+    violations = list(load.check_weights(history, list(history.rounds.values())[:2], files.__getitem__))
 
     assert [violation.check for violation in violations] == ([] if is_valid else ["weights"])
