@@ -6,6 +6,7 @@ from collections import Counter
 
 import pytest
 
+from hubfleet.distribution.ledger_transfer import LedgerTransfer
 from hubfleet.ledger.roster import Settings
 from simulator import Simulation, Site
 from simulator.checkers.p4_catch_up import CatchUpChecker
@@ -147,3 +148,26 @@ def test_rounds_commit_while_the_site_of_a_hub_needs_500_seconds_per_model(monke
         simulation.run_for(1000.0)
 
         assert simulation.history.latest_round > 1
+
+
+@pytest.mark.parametrize("downlink_mbit", [0.128, 0.5])
+def test_peer_catches_up_although_a_ledger_page_outlasts_the_failure_timeout(monkeypatch, downlink_mbit):
+    """The padding has the size of a snapshot at 4,000 peers, which needs 16 s at 128 kbit/s."""
+    serve_ledger = LedgerTransfer._serve_ledger
+
+    async def serve_padded_ledger(transfer, sender, request, payload):
+        update, _ = await serve_ledger(transfer, sender, request, payload)
+        return update, bytes(2**18 if update.snapshot else 0)
+
+    monkeypatch.setattr(LedgerTransfer, "_serve_ledger", serve_padded_ledger)
+    config = create_config((Site(1, 10.0, 10.0),) * 5, settings=Settings(30.0, 15.0))
+    with Simulation(config) as simulation:
+        run_to_round(simulation, 1)
+        host, *others = simulation.hosts
+        host.kill()
+        simulation.wait_for_round(5, others)
+        get_ports(simulation, host).downlink.set_rate(downlink_mbit)
+
+        host.start()
+
+        simulation.run_until(lambda: (host.get_status().round or 0) >= 5, 60, "the catch-up")

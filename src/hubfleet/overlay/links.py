@@ -259,7 +259,7 @@ class Links:
         context, now = self._context, get_time()
         inbound = {channel.peer_id for channel, is_dialled in self.channels.items() if not is_dialled}
         for channel, is_dialled in list(self.channels.items()):
-            if now - channel.received_time > context.settings.failure_timeout:
+            if now - channel.alive_time > context.settings.failure_timeout:
                 channel.close()
             elif is_dialled and channel.peer_id in inbound and channel.peer_id < context.peer_id:
                 self.retire(channel)

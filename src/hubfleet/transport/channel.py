@@ -99,6 +99,11 @@ class Channel:
     def is_busy(self) -> bool:
         return bool(self._pending or self.served_request_count)
 
+    @property
+    def alive_time(self) -> float:
+        """The latest sign of life of the other end. No keepalive passes a large reply, such as a ledger page."""
+        return max(self.received_time, self.progress_time) if self._pending else self.received_time
+
     def send_frame(self, header: bytes, payload: Buffer = b"") -> None:
         if self.is_open:
             self.sent_time = get_time()
