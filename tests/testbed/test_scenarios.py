@@ -142,7 +142,10 @@ def test_interrupted_run_leaves_no_process(tmp_path: Path, signal_number: int) -
 
 
 @pytest.mark.usefixtures("require_namespaces")
-@pytest.mark.xfail(run=False, reason="a known issue; takes 8 minutes")
 def test_upload_finishes_although_its_queue_outlasts_the_request_timeout() -> None:
-    overrides = "fleet.rate_scale=0.667", "settings.heartbeat_interval=1", "deadlines.catch_up=600"
-    run_scenario(build_command("very-slow-site", *overrides, "deadlines.settle=420"))
+    """At 128 kbit/s, the lowest supported rate, the modem's queue of 32 frames takes 3 s."""
+    overrides = "fleet.rate_scale=0.854", "settings.heartbeat_interval=1", "deadlines.catch_up=600"
+
+    report = run_scenario(build_command("very-slow-site", *overrides, "deadlines.settle=420"))
+
+    assert report["included_share"] == 1
