@@ -15,7 +15,7 @@ A log of every request showed a chain, and each later cause appeared only once t
 | A hub deletes a shard after 11 minutes without an offer. While a lost shard was sent again, the other expired | The sender repeats its offers |
 
 The first cause also broke the read of an old model on a slow downlink. A repair already survived it, and the download of a round has a longer timeout.
-Ledger and record requests use the same channel code, and have no test of their own.
+Ledger and record requests use overlay links, which had [a timeout of their own](independent-test-of-copies-and-disks.md#a-ledger-page-closed-its-link).
 
 ## What the timeouts had been doing
 Three behaviours relied on them, and the existing scenarios found each.
@@ -35,7 +35,9 @@ Three behaviours relied on them, and the existing scenarios found each.
 
 The high factors are sites that were hubs when they slowed down, and so also serve the model and relay the updates of others.
 
-## Open
+## Left open at first
+Both were [fixed later](independent-test-of-copies-and-disks.md).
+
 - At 0.1 Mbit/s with a 1 s heartbeat, the queue of 3.7 s outlasts each handshake. A peer made 2,700 dials in 400 s, and its upload hardly advanced.
   One request in flight and a smallest window of 16 KiB took 272 s instead of 307 s at the default heartbeat. That was not kept, since a frozen hub would then block the other shards.
 - The P5 failure: the two peers of the slow site take the higher ballots in turn. With that configuration it happened in 2 of 4 seeds of 0.3.0, and in 4 of 4 now. I did not find the cause.
