@@ -44,9 +44,9 @@ Those peers are no longer fenced, so the survey counted them as intact, and `sta
 A store now counts as intact only if the models of its held round and of its vote are readable, and the peer reports the read error.
 
 ## `capacity/sweep-70-percent` on seed 7 (open)
-The share is 0.788 for a limit of 0.8, and was 0.820 in 0.3.0. The other seeds from 0 to 6 average 0.826 in both.
+The share is 0.788 for a limit of 0.8, and was 0.820 in 0.3.0. Seeds 0 to 6 average 0.826, and 0.827 in 0.3.0.
 The workload draws sample counts in the order of events, so any change of timing gives a seed other counts. This one now has 12,334, over 100 times the median.
-That update [travels alone](needless-second-upload.md), which costs its site a second upload of 21 s.
+That update [travels alone](needless-second-upload.md), which costs its site a second upload of 21 s. With `--no-update-limits` the share is 0.825.
 Wrong guess: the round's wait of 6.5 s for it is the cost. Without the wait the share is 0.790, since the upload then delays the hub's export.
 
 ## Changed checks
