@@ -57,12 +57,12 @@ class AdminDirectory:
         path: Path,
         config: PeerConfig,
         key_generation: int | None = None,
-        genesis: Genesis | None = None,
+        genesis_path: Path | None = None,
     ) -> None:
         """Create path with new credentials and an unused store. It is not synced. Raises OSError.
 
         key_generation is that of the change which is to enrol the peer, and makes the certificate provisional.
-        genesis replaces that of the fleet, for a peer that starts from a checkpoint.
+        genesis_path replaces the genesis of the fleet, for a peer that starts from a checkpoint.
         """
         peer = PeerDirectory(path)
         credentials = self.authority.issue_credentials(
@@ -76,10 +76,7 @@ class AdminDirectory:
         write_file(peer.certificate_path, credentials.encode_certificate(), PUBLIC_MODE)
         write_file(peer.key_path, credentials.encode_key(), SECRET_MODE)
         write_file(peer.token_path, secrets.token_hex(32).encode(), SECRET_MODE)
-        if genesis:
-            write_file(peer.genesis_path, msgspec.msgpack.encode(genesis), IMMUTABLE_MODE)
-        else:
-            link_or_copy(self._shared.genesis_path, peer.genesis_path)
+        link_or_copy(genesis_path or self._shared.genesis_path, peer.genesis_path)
         link_or_copy(self._shared.initial_model_path, peer.initial_model_path)
         peer.data_path.mkdir(mode=0o700)
         write_file(peer.data_path / UNUSED_MARKER, b"", SECRET_MODE)

@@ -16,7 +16,7 @@ from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Member
 from hubfleet.provisioning.admin import AdminDirectory
 from hubfleet.provisioning.credentials import choose_key_generation
-from hubfleet.provisioning.files import link_or_copy, list_ancestors, list_tree, sync_path
+from hubfleet.provisioning.files import IMMUTABLE_MODE, list_ancestors, list_tree, sync_path, write_file
 from hubfleet.provisioning.fleet import build_configs
 from hubfleet.provisioning.peer_directory import PeerConfig, PeerDirectory
 from hubfleet.provisioning.validation import InventoryRow
@@ -108,13 +108,13 @@ class Enrolment:
         self.pending_directory = Path(tempfile.mkdtemp(prefix=".pending-", dir=self._output_directory))
         with contextlib.ExitStack() as rollback:
             rollback.callback(self.discard_directories)
-            first, *others = (PeerDirectory(self.pending_directory / item.name) for item in self._configs)
-            self._admin.issue_peer_directory(first.path, self._configs[0], self.key_generation, genesis)
-            for directory, config in zip(others, self._configs[1:], strict=True):
-                # They share the first one's checkpoint, which at 4,000 peers is about a megabyte.
-                self._admin.issue_peer_directory(directory.path, config, self.key_generation)
-                directory.genesis_path.unlink()
-                link_or_copy(first.genesis_path, directory.genesis_path)
+            # The directories share one checkpoint, which at 4,000 peers is about a megabyte.
+            genesis_path = self.pending_directory / ".genesis"
+            write_file(genesis_path, msgspec.msgpack.encode(genesis), IMMUTABLE_MODE)
+            for config in self._configs:
+                path = self.pending_directory / config.name
+                self._admin.issue_peer_directory(path, config, self.key_generation, genesis_path)
+            genesis_path.unlink()
             for path in (*list_tree(self.pending_directory), *list_ancestors(self.pending_directory)):
                 sync_path(path)
             rollback.pop_all()
