@@ -16,6 +16,26 @@
 | A scatter-gather, a decoding of a signed change, a stored string | 5 | Each existed already |
 | The atomic write of `export` | 4 | `replace_path` does it |
 
+## A second pass, by reading
+
+Every line of `api`, `cli`, `cluster`, `service`, `provisioning`, `training`, `audit`, `storage`, `runtime`, `overlay` and `transport` was read, and
+about a third of `peer` and `distribution`. The goal was 500 lines. The result is 108.
+
+| change | lines | why it could go |
+| --- | --- | --- |
+| The dictionaries of options in `cluster up`, `members add` and `members update` | 30 | They repeated the parameter names, which the structs already list |
+| `CertificateRoutes`, and two wrappers in the server | 29 | One route needs no class and module |
+| A second fsync function, and the launcher's task race and cgroup limit | 19 | `sync_path`, `run_until_first` and `read_cgroup_limits` do the same |
+| The second way to fork a peer, with its thread | 15 | The main thread adopts the children of `fork_children`, so the calling thread may end |
+| Forwarders in the trainer's executor and runner | 11 | Each had one caller, or only passed an argument on |
+| `ProcessGroup.restart`, `encode_key`, a timeout, the relinking of a genesis | 4 | Used only by a test, or written twice |
+
+**Tried, and kept: `OutputWatchdog`.** `TCP_USER_TIMEOUT` would replace its 43 lines by one socket option. On loopback, with a timeout of 3 s, it aborted a
+stalled reader after 3.3 s and spared four slow ones. But it also aborted, after 4.5 s, a client that read 64 KiB once per second.
+
+**A wrong guess.** The atomic writes and the retry loops looked like duplicates. They differ in what a promise depends on: the fixed staging name that a
+restart resumes, the `Disk` interface of the simulator, or the errors that are retried. A shared function would need a parameter for each.
+
 ## Disabled, and kept
 
 Each mechanism was disabled in a copy of the source. The failing tests pass with it. Times and bytes are simulated.
