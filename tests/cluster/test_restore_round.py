@@ -5,7 +5,12 @@ import json
 import subprocess
 import sys
 from pathlib import Path
+from unittest.mock import Mock
 
+import pytest
+
+from hubfleet.cli import restore
+from hubfleet.errors import UnavailableError
 from tests.cluster.test_archive_repair import wait_for_five_copies
 from tests.cluster.workload import NO_COLLECT_TIMEOUT, TIMEOUT_SECONDS, WorkloadFactory, wait_until
 
@@ -49,3 +54,14 @@ def test_operator_restores_a_round_whose_holders_are_destroyed(create_workload: 
     for argument, message in (("999", "does not know round 999"), ("3-1", "ascending range")):
         result = run_command(directory, "restore-round", argument)
         assert result.returncode == 1 and message in result.stderr
+
+
+def test_timeout_is_shared_by_the_rounds_that_gain_no_holder(monkeypatch: pytest.MonkeyPatch) -> None:
+    """In a fleet without a quorum, no round gains a holder."""
+    client, delays = Mock(**{"get_holders.return_value": ["north-1"]}), []
+    monkeypatch.setattr(restore.AdminClient, "from_peer_directory", lambda *arguments: client)
+    monkeypatch.setattr(restore, "time", Mock(sleep=delays.append, monotonic=lambda: sum(delays)))
+
+    with pytest.raises(UnavailableError, match=r"1-100\. .* quorum"):
+        restore.restore_rounds("1-100", Path(), timeout=600.0)
+    assert sum(delays) == 600.0

@@ -143,6 +143,31 @@ def test_wiped_peers_refresh_their_symbols_before_the_next_minority_is_lost():
         assert_round_survives_a_minority(simulation)
 
 
+def test_round_survives_successive_minorities_without_an_operator():
+    with run_fleet() as simulation:
+        for _ in range(2):
+            wiped = simulation.list_other_hosts(destroy_largest_minority(simulation))
+            start_hosts(wiped)
+
+            wait_for_symbols(simulation, wiped)
+            simulation.run_until(lambda: all(host.is_intact for host in simulation.hosts), 600, "the fences")
+            simulation.run_for(10 * SETTINGS.round_period)
+            assert measure_margin(simulation) == FULL_MARGIN
+
+
+def test_hung_verification_of_symbols_is_reported_and_delays_no_count():
+    with run_fleet(is_audited=False) as simulation:
+        host, run = simulation.hosts[-1], simulation.hosts[-1].disk.run
+        host.disk.run = lambda function: (
+            asyncio.Event().wait() if getattr(function, "__name__", "") == "check_file" else run(function)
+        )
+        simulation.run_until(lambda: host.get_status().disk_error, 300, "the report")
+        start_time = simulation.now
+
+        assert measure_margin(simulation) == FULL_MARGIN - 1
+        assert simulation.now - start_time < SETTINGS.heartbeat_interval
+
+
 def test_rounds_of_a_smaller_fleet_get_symbols_once_it_has_11_peers():
     with run_fleet(9, spare_count=2) as simulation:
         assert measure_margin(simulation) is None

@@ -1,4 +1,7 @@
-"""Decodes a round from the symbols of the fleet, and makes it an archive copy, which the repair then spreads."""
+"""Decodes a round from the symbols of the fleet, and makes it an archive copy, which the repair then spreads.
+
+An operator can request that, and so does each peer that cannot refresh its symbols because the round has no copy.
+"""
 
 import asyncio
 import logging
@@ -8,16 +11,19 @@ from functools import partial
 from hubfleet.archive.erasure_code import BLOCK_COUNT, REQUIRED_SYMBOL_COUNT, decode_symbols
 from hubfleet.archive.symbol_store import SymbolFile, build_seed, decode_file
 from hubfleet.archive.symbol_survey import SymbolSurvey
-from hubfleet.archive.symbol_transfer import SymbolTransfer
+from hubfleet.archive.symbol_transfer import RestoreRound, SymbolTransfer
 from hubfleet.context import PeerContext
 from hubfleet.distribution.archive import Archive
+from hubfleet.distribution.archive_queue import Job, PacedQueue
 from hubfleet.distribution.history import History
 from hubfleet.distribution.round_store import RoundStore
-from hubfleet.errors import UnavailableError
+from hubfleet.errors import PrunedError, UnavailableError
 from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.record import Commit
 from hubfleet.ledger.snapshot import StoredCommit
-from hubfleet.runtime.tasks import collect_responses
+from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.tasks import Signal, collect_responses, get_time
+from hubfleet.transport.messenger import Reply
 
 logger = logging.getLogger(__name__)
 
@@ -54,6 +60,23 @@ class RoundRestorer:
         self._history = history
         self._archive = archive
         self._lock = asyncio.Lock()  # Bounds the memory to one round.
+        self._queue = PacedQueue(context, self._run_job)
+        context.messenger.serve(RestoreRound, self._serve_restoration)
+
+    async def run(self) -> None:
+        await self._queue.run(Signal())
+
+    async def _serve_restoration(self, sender: int, request: RestoreRound, payload: Buffer) -> Reply:
+        self._history.check_branch(request.branch)
+        if request.branch.round < self._context.ledger.round:
+            self._queue.add_job(request.branch.round, Job(sender, False, get_time(), get_time()))
+        return True, b""
+
+    async def _run_job(self, round_number: int, job: Job) -> None:
+        try:
+            await self.restore_round(round_number)
+        except (OSError, PrunedError, UnavailableError) as error:
+            logger.warning("cannot restore round %d: %s", round_number, error)
 
     async def restore_round(self, round_number: int) -> bool:
         """Return False, and do nothing, if a peer has an intact copy. Raises PrunedError or UnavailableError."""

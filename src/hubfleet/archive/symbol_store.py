@@ -9,6 +9,7 @@ import msgspec
 
 from hubfleet.archive.erasure_code import encode_symbols
 from hubfleet.context import PeerContext
+from hubfleet.distribution.round_store import RoundStore
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.bitmap import encode_bitmap
 from hubfleet.ledger.record import Commit, Digest
@@ -67,13 +68,14 @@ def _format_path(round_number: int, symbol_count: int) -> str:
 
 
 class SymbolStore:
-    def __init__(self, context: PeerContext) -> None:
+    def __init__(self, context: PeerContext, store: RoundStore) -> None:
         self.file_counts: dict[int, int] = {}
         """For each round with a file, the symbol count in its name."""
         self._suspect_rounds: set[int] = set()
         """Their files do not count until verify succeeds. They stay, since an error may be transient."""
         self._context = context
         self._disk = context.disk
+        self._store = store
         self._has_directory = False
         self._pruned_round_count = 0
         self._lock = asyncio.Lock()
@@ -110,7 +112,7 @@ class SymbolStore:
         async with self._lock:
             if round_number >= self._pruned_round_count and symbol_count > self.get_count(round_number):
                 try:
-                    await disk.run(write_file)
+                    await self._store.run_on_disk(write_file)
                 except OSError as error:
                     self._context.write_failures.record_failure(SYMBOL_DIRECTORY, error)
                     raise
@@ -121,7 +123,7 @@ class SymbolStore:
     async def read_range(self, round_number: int, offset: int, size: int) -> bytes:
         """Return bytes that the caller must verify. Raises OSError."""
         path = _format_path(round_number, self.file_counts.get(round_number, 0))
-        return await self._disk.run(lambda: self._disk.read(path, offset, size))
+        return await self._store.run_on_disk(lambda: self._disk.read(path, offset, size))
 
     async def verify(self, round_number: int) -> None:
         """Read the file of round_number from the device, so that get_count shows any damage."""
@@ -134,7 +136,7 @@ class SymbolStore:
         async with self._lock:
             if round_number in self.file_counts and round_number <= self._context.ledger.round:
                 try:
-                    await self._disk.run(check_file)
+                    await self._store.run_on_disk(check_file)
                     self._suspect_rounds.discard(round_number)
                 except OSError as error:
                     logger.warning("cannot verify the symbols of round %d: %s", round_number, error)

@@ -15,6 +15,7 @@ from hubfleet.context import PeerContext
 from hubfleet.distribution.archive import RECENT_ROUND_COUNT
 from hubfleet.distribution.archive_drain import MAX_CONCURRENT_REQUESTS
 from hubfleet.distribution.history import Branch, History
+from hubfleet.distribution.round_store import RoundStore
 from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.roster import Roster
 from hubfleet.runtime.buffers import Buffer
@@ -55,17 +56,24 @@ class SymbolMargin(msgspec.Struct, frozen=True):
 
 class SymbolSurvey:
     def __init__(
-        self, context: PeerContext, symbols: SymbolStore, keeper: SymbolKeeper, history: History
+        self,
+        context: PeerContext,
+        symbols: SymbolStore,
+        keeper: SymbolKeeper,
+        store: RoundStore,
+        history: History,
     ) -> None:
         self._context = context
         self._symbols = symbols
         self._keeper = keeper
+        self._store = store
         self._history = history
         context.messenger.serve(VerifySymbols, self._serve_verification)
         context.messenger.serve(PrepareSymbols, self._serve_preparation)
 
     async def _serve_verification(self, sender: int, request: VerifySymbols, payload: Buffer) -> Reply:
         self._history.check_branch(request.branch)
+        self._store.check_responsive()
         await self._symbols.verify(request.branch.round)
         return self._symbols.get_count(request.branch.round), b""
 

@@ -1,7 +1,6 @@
 """Transfers symbol files: a peer's own for a restoration, or one that a holder encodes for the requester."""
 
 import asyncio
-from contextlib import suppress
 from typing import Annotated, TypeAlias
 
 import msgspec
@@ -15,6 +14,7 @@ from hubfleet.distribution.download import MAX_CHUNK_SECONDS
 from hubfleet.distribution.history import Branch, History
 from hubfleet.distribution.placement import Placement
 from hubfleet.distribution.round_store import RoundStore
+from hubfleet.errors import UnavailableError
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.record import MAX_CHUNK_BYTES, Commit
 from hubfleet.runtime.buffers import Buffer
@@ -30,6 +30,12 @@ SymbolCount: TypeAlias = Annotated[int, msgspec.Meta(ge=0, le=REQUIRED_SYMBOL_CO
 
 class FindEncoder(Message, frozen=True):
     """Answered with the receiver's id if it has the record and the model of branch.round."""
+
+    branch: Branch
+
+
+class RestoreRound(Message, frozen=True):
+    """The sender has found no copy of branch.round. Answered once the receiver has queued the restoration."""
 
     branch: Branch
 
@@ -108,16 +114,21 @@ class SymbolTransfer:
         return True, content[request.offset : request.offset + request.size]
 
     async def find_encoder(self, round_number: int) -> int:
-        """Return a peer with round_number, if possible a random holder with a fast link. Raises UnavailableError."""
-        context, request = self._context, FindEncoder(self._history.get_branch(round_number))
+        """Return a peer with round_number, if possible a random holder with a fast link.
+
+        If there is none, have a holder restore the round for a later call. Raises OSError or UnavailableError.
+        """
+        context, branch = self._context, self._history.get_branch(round_number)
         live_peers = context.ledger.expected_peers
         holders = self._placement.select_holders(round_number, lambda item: has_bit(live_peers, item))
         context.rng.shuffle(holders)
         holders.sort(key=lambda item: (not context.is_in_site(item), context.roster.is_slow_source(item)))
-        for peer_id in holders:
-            with suppress(OSError):
-                return (await self._history.call(peer_id, request, int))[0]
-        return await self._history.query_record_holder(round_number, request, int)
+        try:
+            return await self._history.query_record_holder(round_number, FindEncoder(branch), int, holders)
+        except UnavailableError:
+            if holders:
+                await self._history.call(context.rng.choice(holders), RestoreRound(branch), bool)
+            raise
 
     async def fetch_file(self, source: int, round_number: int, symbol_count: int = 0) -> bytes:
         """Return a file that the caller must verify. Raises OSError.

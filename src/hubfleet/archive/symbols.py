@@ -23,8 +23,8 @@ class Symbols:
         placement: Placement,
         archive: Archive,
     ) -> None:
-        files = SymbolStore(context)
+        files = SymbolStore(context, store)
         transfer = SymbolTransfer(context, files, store, disseminator, history, placement)
         self.keeper = SymbolKeeper(context, files, transfer, store, disseminator, archive)
-        self.survey = SymbolSurvey(context, files, self.keeper, history)
+        self.survey = SymbolSurvey(context, files, self.keeper, store, history)
         self.restorer = RoundRestorer(context, self.survey, transfer, store, history, archive)

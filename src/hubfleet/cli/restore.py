@@ -19,7 +19,7 @@ POLL_SECONDS = 1.0
 def restore_rounds(
     rounds: Annotated[str, typer.Argument(metavar="ROUND", help="A round, or ranges such as 1-3,7.")],
     peer_directory: PeerDirectoryOption,
-    timeout: Annotated[float, typer.Option(min=0, help="Seconds to wait for a round's 3 holders.")] = 600.0,
+    timeout: Annotated[float, typer.Option(min=0, help="Seconds to wait without progress.")] = 600.0,
     as_json: JsonOption = False,
 ) -> None:
     """Decode and verify each round that has no holder, and wait until 3 peers hold it again."""
@@ -38,11 +38,14 @@ def restore_rounds(
         except UnavailableError as error:
             print_diagnostic(f"Round {number} is not restored: {error}")
             failed_rounds.append(number)
+    deadline = time.monotonic() + timeout
     for number, is_restored in restored_rounds.items():
-        deadline = time.monotonic() + timeout
         while len(holders := client.get_holders(number)) < MIN_COPY_COUNT and time.monotonic() < deadline:
             time.sleep(POLL_SECONDS)
-        failed_rounds += [number] * (len(holders) < MIN_COPY_COUNT)
+        if len(holders) < MIN_COPY_COUNT:
+            failed_rounds.append(number)
+        elif time.monotonic() < deadline:
+            deadline = time.monotonic() + timeout
         if as_json:
             print_json({"round": number, "is_restored": is_restored, "holders": holders})
         else:
@@ -51,5 +54,6 @@ def restore_rounds(
             )
     if failed_rounds:
         raise UnavailableError(
-            f"these rounds have fewer than {MIN_COPY_COUNT} holders: {format_ranges(build_ranges(failed_rounds))}"
+            f"these rounds have fewer than {MIN_COPY_COUNT} holders: {format_ranges(build_ranges(failed_rounds))}. "
+            "Peers copy a round only while a quorum of the members runs"
         )

@@ -168,14 +168,14 @@ class History:
         raise UnavailableError(f"no holder of the record of round {round_number} can be reached")
 
     async def query_record_holder(
-        self, round_number: int, request: Message, response_type: type[ResponseT]
+        self, round_number: int, request: Message, response_type: type[ResponseT], hints: Sequence[int] = ()
     ) -> ResponseT:
         """Return the first answer to a request that only a holder of the record accepts. Raises UnavailableError."""
 
         async def ask_peer(peer_id: int) -> ResponseT:
             return (await self.call(peer_id, request, response_type))[0]
 
-        if answers := await self._search_holders(round_number, (), ask_peer, 1):
+        if answers := await self._search_holders(round_number, hints, ask_peer, 1):
             return answers[0]
         raise UnavailableError(f"no holder of the record of round {round_number} can be reached")
 

@@ -181,7 +181,7 @@ class RoundStore:
         for number in sorted(self.unsynced_rounds, reverse=True):
             names = [_format_model_name(number, sha256) for sha256 in self.list_models(number)]
             try:
-                await self._run_on_disk(partial(self._sync_archived, [_format_record_name(number), *names]))
+                await self.run_on_disk(partial(self._sync_archived, [_format_record_name(number), *names]))
             except OSError as error:
                 logger.warning("cannot sync round %d: %s", number, error)
                 if number in self.archived_rounds:
@@ -261,7 +261,8 @@ class RoundStore:
             logger.warning("cannot read round %d: %s", round_number, error)
             self.unreadable_rounds.add(round_number)
 
-    async def _run_on_disk(self, function: Callable[[], ResultT]) -> ResultT:
+    async def run_on_disk(self, function: Callable[[], ResultT]) -> ResultT:
+        """Like Disk.run, and check_responsive fails while function hangs."""
         self._operation_start_times.append(start_time := get_time())
         try:
             return await self._disk.run(function)
@@ -304,7 +305,7 @@ class RoundStore:
         """
         while True:
             try:
-                return await self._run_on_disk(read)
+                return await self.run_on_disk(read)
             except OSError as error:
                 if is_damage(error) or round_number < max([self.get_held_round(), *self.archived_rounds]):
                     raise
@@ -364,12 +365,12 @@ class RoundStore:
         name = _format_model_name(round_number, sha256) if sha256 else _format_record_name(round_number)
         try:
             if sha256:
-                await self._run_on_disk(lambda: self._check_model_file(round_number, sha256))
+                await self.run_on_disk(lambda: self._check_model_file(round_number, sha256))
             else:
-                data = await self._run_on_disk(lambda: self._read_record(round_number, use_cache=False))
+                data = await self.run_on_disk(lambda: self._read_record(round_number, use_cache=False))
                 self._decode_commit(round_number, data)
             if round_number in self.recent_rounds:  # A failed write or a `cp` may have replaced the file.
-                await self._run_on_disk(partial(self._sync_recent, name))
+                await self.run_on_disk(partial(self._sync_recent, name))
         except (OSError, ValueError):
             return
         if self._damaged_files.get(key) is damage:
@@ -402,7 +403,7 @@ class RoundStore:
         """Return bytes that the caller must verify. Raises OSError."""
         name = _format_model_name(round_number, sha256)
         try:
-            return await self._run_on_disk(lambda: self._read(name, offset, size))
+            return await self.run_on_disk(lambda: self._read(name, offset, size))
         except OSError as error:
             if self.has_model(round_number, sha256):
                 self._record_read_error(round_number, error)
@@ -468,7 +469,7 @@ class RoundStore:
         """Run one change. The callers are long-lived tasks, so none is cancelled while function runs."""
         async with lock:
             try:
-                await self._run_on_disk(function)
+                await self.run_on_disk(function)
             except OSError as error:
                 if not is_out_of_space(error):
                     self.write_error_time = get_time()
@@ -503,7 +504,7 @@ class RoundStore:
 
         if self._has_failed_model_write:
             try:
-                await self._run_on_disk(write_probe)
+                await self.run_on_disk(write_probe)
             except OSError as error:
                 return str(error)
             self._has_failed_model_write = False
@@ -599,7 +600,7 @@ class RoundStore:
                         self._disk.link(f"{directory}/{name}", f"{UNPROVEN_DIRECTORY}/{name}")
             self._disk.sync_directory(UNPROVEN_DIRECTORY)
 
-        await self._run_on_disk(link_files)
+        await self.run_on_disk(link_files)
 
     async def remove_round(self, round_number: int, keeps_record: bool = False) -> None:
         hashes = [*self._models.pop(round_number, ()), *self._unusable_models.pop(round_number, ())]
@@ -637,5 +638,5 @@ class RoundStore:
                     stored_names.append(_format_record_name(round_number))
                 with suppress(OSError):
                     if name not in stored_names:
-                        await self._run_on_disk(partial(self._remove_files, [name]))
+                        await self.run_on_disk(partial(self._remove_files, [name]))
                     del self._undeleted_names[name]

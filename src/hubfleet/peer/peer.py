@@ -120,6 +120,7 @@ class Peer:
             components.records,
             components.archive,
             components.symbols.keeper,
+            components.symbols.restorer,
             components.follower,
             components.catch_up.quorum_read,
             components.voter,
