@@ -18,6 +18,7 @@ from simulator.runner import FIRST_SYMBOL_FAULT_SEED, run_seed
 from tests.simulation import test_membership, test_recovery
 from tests.simulation.test_forks import create_fork, start_hosts, wait_until_reported
 from tests.simulation.test_membership import commit_change, submit_change
+from tests.simulation.test_partial_disk_failures import get_disk_error
 from tests.simulation.test_retention import flip_last_bit
 
 SETTINGS = Settings(round_period=20.0, collect_timeout=15.0)
@@ -161,7 +162,7 @@ def test_hung_verification_of_symbols_is_reported_and_delays_no_count():
         host.disk.run = lambda function: (
             asyncio.Event().wait() if getattr(function, "__name__", "") == "check_file" else run(function)
         )
-        simulation.run_until(lambda: host.get_status().disk_error, 300, "the report")
+        simulation.run_until(lambda: simulation.call_peer(host, get_disk_error), 300, "the report")
         start_time = simulation.now
 
         assert measure_margin(simulation) == FULL_MARGIN - 1

@@ -16,7 +16,6 @@ from hubfleet.context import PeerContext
 from hubfleet.distribution.archive import Archive
 from hubfleet.distribution.archive_queue import Job, PacedQueue
 from hubfleet.distribution.history import History
-from hubfleet.distribution.round_store import RoundStore
 from hubfleet.errors import PrunedError, UnavailableError
 from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.record import Commit
@@ -49,14 +48,12 @@ class RoundRestorer:
         context: PeerContext,
         survey: SymbolSurvey,
         transfer: SymbolTransfer,
-        store: RoundStore,
         history: History,
         archive: Archive,
     ) -> None:
         self._context = context
         self._survey = survey
         self._transfer = transfer
-        self._store = store
         self._history = history
         self._archive = archive
         self._lock = asyncio.Lock()  # Bounds the memory to one round.
@@ -80,9 +77,8 @@ class RoundRestorer:
 
     async def restore_round(self, round_number: int) -> bool:
         """Return False, and do nothing, if a peer has an intact copy. Raises PrunedError or UnavailableError."""
-        history, store, pruner = self._history, self._store, self._archive.pruner
         async with self._lock:
-            if await history.find_holders(round_number):
+            if await self._history.find_holders(round_number):
                 return False
             commit, model = await self._decode_round(round_number)
             await self._archive.space.measure_space()
@@ -91,15 +87,10 @@ class RoundRestorer:
                     f"this peer has no disk space for round {round_number}; ask another peer"
                 )
             try:
-                async with pruner.lock:  # A prune that commits from here on finds the files.
-                    history.check_retained(round_number)
-                    await store.save_commit(commit)
-                    await store.save_model(round_number, commit.record.body.model.sha256, model)
-                    await store.move_to_archive(commit)
+                await self._archive.save_copy(commit, model)
             except OSError as error:
                 raise UnavailableError(f"cannot write round {round_number}: {error}") from error
-            if not await history.verify_round(round_number):
-                raise UnavailableError(f"the new copy of round {round_number} fails its verification")
+            self._history.check_retained(round_number)
             logger.info("restored round %d from its symbols", round_number)
             return True
 

@@ -27,4 +27,4 @@ class Symbols:
         transfer = SymbolTransfer(context, files, store, disseminator, history, placement)
         self.keeper = SymbolKeeper(context, files, transfer, store, disseminator, archive)
         self.survey = SymbolSurvey(context, files, self.keeper, store, history)
-        self.restorer = RoundRestorer(context, self.survey, transfer, store, history, archive)
+        self.restorer = RoundRestorer(context, self.survey, transfer, history, archive)

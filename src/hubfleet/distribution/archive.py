@@ -88,6 +88,7 @@ class Archive:
             holders.has_quorum_contact,
             is_coordinator_idle,
         )
+        self.save_copy = self._copies.save_copy
         self._drain: ArchiveDrain | None = None
         self._surplus_rounds: list[int] = []
         self._surplus_changed = Signal()

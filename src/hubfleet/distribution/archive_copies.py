@@ -15,6 +15,7 @@ from hubfleet.distribution.history import History
 from hubfleet.distribution.round_store import ARCHIVE_DIRECTORY, RECENT_DIRECTORY, RoundStore
 from hubfleet.errors import PrunedError, UnavailableError
 from hubfleet.ledger.change import LEASE_TIMEOUT_FACTOR, count_valid_rounds
+from hubfleet.ledger.record import Commit
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, get_time, run_concurrently
 from hubfleet.storage.durable import CorruptionError
@@ -333,13 +334,7 @@ class ArchiveCopies:
             commit, model = await history.fetch_record(round_number, [job.source]), None
             if not history.is_pruned(round_number):
                 model = await history.fetch_model(commit, [job.source], is_repair=True)
-            async with self._pruner.lock:  # A prune that commits from here on finds the files.
-                if not self._pruner.is_released(round_number):
-                    await store.save_commit(commit)
-                    if model is not None and not history.is_pruned(round_number):
-                        await store.save_model(round_number, commit.record.body.model.sha256, model)
-                    await store.move_to_archive(commit)
-            await self._verify_new_copy(round_number)
+            await self.save_copy(commit, model)
         except PrunedError:
             pass
         except UnavailableError as error:
@@ -350,9 +345,15 @@ class ArchiveCopies:
             self._report_write_failure(round_number, error)
         self._failed_fetches.pop(round_number, None)
 
-    async def _verify_new_copy(self, round_number: int) -> None:
-        """Raises CorruptionError, unless the copy is intact or has been deleted on purpose meanwhile."""
-        history = self._history
+    async def save_copy(self, commit: Commit, model: Buffer | None) -> None:
+        """Raises OSError, unless the new copy is intact or has been deleted on purpose meanwhile."""
+        history, store, round_number = self._history, self._store, commit.round
+        async with self._pruner.lock:  # A prune that commits from here on finds the files.
+            if not self._pruner.is_released(round_number):
+                await store.save_commit(commit)
+                if model is not None and not history.is_pruned(round_number):
+                    await store.save_model(round_number, commit.record.body.model.sha256, model)
+                await store.move_to_archive(commit)
         is_pruned = history.is_pruned(round_number)
         if (
             not await history.verify_round(round_number, needs_model=not is_pruned)
