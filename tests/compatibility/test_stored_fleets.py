@@ -38,8 +38,9 @@ FIXTURE_NAMES = [
     "store-v2-without-limits",
     "store-v3",
     "store-v4",
+    "store-v5",
 ]
-RECOVERED_FIXTURE_NAMES = ["store-v4-recovered"]
+RECOVERED_FIXTURE_NAMES = ["store-v4-recovered", "store-v5-recovered"]
 MOVE_FIXTURE_NAMES = ["store-v4-moved", "store-v4-unused"]
 """Those of test_moved_fleets."""
 VALUE_TYPE_BY_PATTERN = {
