@@ -7,6 +7,7 @@ from promise_check.dtypes import INITIAL_TENSORS, UNQUANTIZED_TENSORS
 from promise_check.feature_scenarios import (
     archive,
     data_path,
+    destruction,
     disks,
     forks,
     monitoring,
@@ -34,6 +35,12 @@ SCENARIOS = {
         create_odd_settings((4, 2, 1), is_observed=True),
     ),
     "founding": (restores.run_founding, create_recovery_settings((2, 2, 1), is_started_by_scenario=True)),
+    "founding_window": (
+        restores.run_founding_window,
+        Settings((2, 2, 1), init_age_hours=25, is_started_by_scenario=True),
+    ),
+    "remote_acknowledgement": (destruction.run_remote_acknowledgement, Settings()),
+    "symbols": (destruction.run_symbols, Settings((4, 4, 3, 1))),
     "restores": (restores.run_restores, create_settings((2, 1, 2), is_started_by_scenario=True)),
     "remove_sites": (operators.run_site_removals, Settings((4, 3, 3, 2))),
     "remove_interrupted": (
@@ -56,6 +63,7 @@ SCENARIOS = {
     **scenarios.SCENARIOS,
     "recover_vote": (recovery.run_kept_vote, create_recovery_settings()),
     "recover_partition": (recovery.run_abandoned_majority, create_recovery_settings()),
+    "recover_mistake": (forks.run_mistaken_recovery, Settings(has_recovery=True)),
     "recover_new_peers": (recovery.run_new_peers, create_recovery_settings((4, 4, 4))),
     "recover_three": (recovery.run_lost_stores, create_recovery_settings((2, 1))),
     "recover_stores": (recovery.run_lost_stores, create_recovery_settings((3, 2, 1))),

@@ -40,7 +40,9 @@ def provision_fleet(
     if settings.has_statistic:
         weights[STATISTIC_NAME] = INITIAL_STATISTIC
     safetensors.numpy.save_file(weights, directory / "initial.safetensors")
+    clock_prefix = ["faketime", "-f", f"-{settings.init_age_hours}h"] if settings.init_age_hours else []
     run_program(
+        *clock_prefix,
         *command,
         "init",
         f"--inventory={directory / 'peers.csv'}",

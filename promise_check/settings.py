@@ -16,6 +16,7 @@ class Settings:
     has_trainers: bool = False  # Every second peer runs `--trainer` instead of an HTTP client.
     has_own_disks: bool = False  # Each `data/` is an ext4 mount that can be frozen or filled.
     starts_on_old_release: bool = False
+    init_age_hours: int = 0  # `hubfleet init` runs under `faketime`, this long ago.
     has_recovery: bool = False  # Each update names its `base_record_hash`, as it must after a recovery.
     is_started_by_scenario: bool = False  # Otherwise every peer runs and has an update included first.
     has_statistic: bool = False  # The model has a running variance. Not with `has_trainers`.

@@ -1,4 +1,4 @@
-"""A fork after a block-level snapshot is restored, its report and its recovery (docs/forks.md)."""
+"""A fork after a block-level snapshot is restored, its report and its recovery, and a mistaken recovery."""
 
 from promise_check import faults
 from promise_check.clients import wait_until
@@ -6,7 +6,7 @@ from promise_check.feature_scenarios.recovery import exclude_from_history
 from promise_check.fleet import Fleet, require_condition
 from promise_check.network import run_program
 from promise_check.record import load_events
-from promise_check.scenarios import extend_sample, hold_and_heal
+from promise_check.scenarios import extend_sample, get_minority_size, hold_and_heal
 
 
 def copy_disk_image(fleet: Fleet, peer: str, source_name: str, target_name: str) -> None:
@@ -14,6 +14,12 @@ def copy_disk_image(fleet: Fleet, peer: str, source_name: str, target_name: str)
     run_program("umount", directory / "data")
     run_program("cp", "--sparse=always", directory / source_name, directory / target_name)
     run_program("mount", "-o", "loop,noatime", directory / "disk.img", directory / "data")
+
+
+def get_last_lost_round(fleet: Fleet) -> int:
+    return max(
+        event["round"] or 0 for event in load_events(fleet.directory) if event["kind"] == "lost_status"
+    )
 
 
 async def wait_for_round(fleet: Fleet, peers: list[str], number: int) -> None:
@@ -44,9 +50,7 @@ async def run_fork(fleet: Fleet) -> None:
     await faults.kill_peers(fleet, [victim])
     await faults.kill_peers(fleet, abandoned_peers)
     await wait_until(lambda: max(map(clients.get_round, fleet.members)) < 0, 30)
-    last_round = max(
-        event["round"] or 0 for event in load_events(fleet.directory) if event["kind"] == "lost_status"
-    )
+    last_round = get_last_lost_round(fleet)
     copy_disk_image(fleet, victim, "snapshot.img", "disk.img")
     fleet.start_peers([victim, *kept_peers])
     await rejoin_history(fleet, [victim], last_round + 3)
@@ -88,3 +92,40 @@ async def run_fork(fleet: Fleet) -> None:
     for peer in abandoned_peers:
         paths = faults.list_files(fleet, [peer], f"abandoned/**/{first_round + 1:010}-*.safetensors")
         fleet.record_value(f"{peer} keeps the abandoned round {first_round + 1}", True, bool(paths))
+
+
+async def run_mistaken_recovery(fleet: Fleet) -> None:
+    """A cut-off minority is recovered, and suspends the majority. The record follows the majority."""
+    clients = fleet.clients
+    minority = sorted(extend_sample(fleet, [], get_minority_size(fleet)))
+    majority = fleet.list_other_members(minority)
+    await exclude_from_history(fleet, minority)
+    fleet.impaired.update(minority)
+    await faults.partition_peers(fleet, minority)
+    await fleet.wait_for_progress()
+    mistake = await fleet.try_command(minority[0], "recover", "--yes")
+    require_condition(mistake.get("is_recovered"), f"recover returned {mistake}")
+    await wait_for_round(fleet, minority, mistake["round"] + 5)
+
+    fleet.blocked_host_pairs.clear()
+    fleet.impaired.update(majority)
+    with fleet.change_conditions("heal"):
+        fleet.network.remove_rules()
+    await fleet.observe_value(
+        "suspended peers", majority, lambda: fleet.list_reporting_peers("suspension_reason"), 60
+    )
+    last_round = clients.latest_round
+    result = await fleet.try_command(majority[0], "recover", "--yes")
+    fleet.record_value("exit code of recover without --abandon-newer-history", 1, result["exit_code"])
+    fleet.recorder.append("freeze")
+    result = await fleet.try_command(majority[0], "recover", "--yes", "--abandon-newer-history")
+    require_condition(result.get("is_recovered") and not result["exit_code"], f"recover returned {result}")
+    fleet.recorder.append("recovery", **result, held_update_ids=[])
+    abandoned_round = get_last_lost_round(fleet)
+    fleet.record_value("peers that recover removed", [], result["removed"])
+    fleet.record_value(f"committed_round >= {last_round}", True, result["committed_round"] >= last_round)
+    fleet.impaired -= set(majority)
+    fleet.record_conditions("recover")
+    await fleet.wait_for_progress()
+    await rejoin_history(fleet, minority, max(abandoned_round, result["round"]) + 3)
+    fleet.record_value("suspended peers at the end", [], fleet.list_reporting_peers("suspension_reason"))

@@ -6,7 +6,7 @@ import signal
 import subprocess
 
 from promise_check import faults
-from promise_check.clients import wait_until
+from promise_check.clients import DOWN_STATUS, wait_until
 from promise_check.feature_scenarios.recovery import recover_fleet
 from promise_check.fleet import Fleet, ScenarioError, require_condition
 from promise_check.scenarios import extend_sample, hold_and_heal, run_random_faults
@@ -118,6 +118,35 @@ async def run_founding(fleet: Fleet) -> None:
     await observe_start(fleet, victims[0], 1, None)
     result = await recover_fleet(fleet, [])
     fleet.record_value("rounds lost with the re-imaged peers", [], result["missing_rounds"])
+    await fleet.wait_for_progress()
+
+
+async def run_founding_window(fleet: Fleet) -> None:
+    """A day after `init`, neither the first start of every box nor their re-imaging founds the fleet."""
+
+    async def swap_stores(stored_name: str, restored_name: str) -> None:
+        await faults.kill_peers(fleet, fleet.members)
+        await wait_until(lambda: all(status is DOWN_STATUS for status in fleet.clients.statuses.values()), 30)
+        for directory in map(fleet.get_peer_directory, fleet.members):
+            (directory / "data").rename(directory / stored_name)
+            (directory / restored_name).rename(directory / "data")
+
+    async def start_unused_stores() -> None:
+        fleet.impaired.update(fleet.members)
+        fleet.start_peers(fleet.members)
+        await observe_silence(fleet, fleet.members, is_unused=True)
+
+    save_images(fleet)
+    await start_unused_stores()
+    for is_changed in (True, False):
+        await observe_start(fleet, fleet.random.choice(fleet.members), 0, is_changed)
+        faults.heal_faults(fleet)
+        await fleet.wait_for_progress()
+    await swap_stores("original", "image")
+    await start_unused_stores()
+    await observe_start(fleet, fleet.random.choice(fleet.members), 1, None)
+    await swap_stores("image", "original")
+    faults.heal_faults(fleet)
     await fleet.wait_for_progress()
 
 
