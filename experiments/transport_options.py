@@ -16,11 +16,13 @@ from pathlib import Path
 import numpy as np
 import psutil
 import uvloop
+from cryptography import x509
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec, ed25519, rsa
 
 from hubfleet.provisioning import credentials
 from hubfleet.transport import framing
+from hubfleet.transport.keyring import Identity
 from hubfleet.transport.tls import _configure_socket
 from hubfleet.transport.tls_connection import TLS_RECORD_BYTES, TlsConnection
 from hubfleet.transport.tls_identity import create_context
@@ -37,10 +39,13 @@ def create_contexts(key_type, is_self_signed=False):
     """Return (client, server). A self-signed certificate gives the cost of a chain without the CA."""
     authority_key = KEY_FACTORIES[key_type]()
     algorithm = None if key_type == "ed25519" else hashes.SHA256()
-    name = credentials._make_name("authority")
-    authority = credentials._start_certificate(name, name, authority_key, True).sign(authority_key, algorithm)
+    name = x509.Name.from_rfc4514_string("CN=authority")
+    builder = credentials._start_certificate(name, name, authority_key.public_key(), True)
+    authority = builder.sign(authority_key, algorithm)
     key = KEY_FACTORIES[key_type]()
-    builder = credentials._start_certificate(credentials._make_name("peer-1"), name, key, False)
+    builder = credentials._start_certificate(
+        x509.Name.from_rfc4514_string("CN=peer-1"), name, key.public_key(), False
+    )
     leaf = credentials.Credentials(builder.sign(authority_key, algorithm), key)
     root = credentials.Credentials(authority, authority_key)
     leaf = root if is_self_signed else leaf
@@ -154,7 +159,9 @@ async def open_connection(option, tcp_socket, context, handler):
         framing.bytearray = lambda size: np.empty(size, np.uint8).data
         framing._take_ownership = lambda field: field if len(field) > TLS_RECORD_BYTES else bytes(field)
     connection_class = CorkedConnection if option == "SSLSocket, TCP_CORK" else TlsConnection
-    connection = connection_class(tls_socket, 1, handler, memoryview(bytearray(TLS_RECORD_BYTES)), id)
+    connection = connection_class(
+        tls_socket, Identity(1, 0), handler, memoryview(bytearray(TLS_RECORD_BYTES)), id
+    )
     connection.start()
     return connection
 
