@@ -123,8 +123,9 @@ def test_recovery_by_removed_peers_stops_the_fleet_only_until_one_more_command(i
             assert bridge.ledger.epoch == FIRST_EPOCH
 
 
-@pytest.mark.parametrize("rounds_apart", [0, 6])
-def test_mistaken_recovery_of_a_cut_off_minority_is_undone_without_loss(rounds_apart):
+@pytest.mark.parametrize(("rounds_apart", "has_fenced_member"), [(0, False), (6, False), (6, True)])
+def test_mistaken_recovery_of_a_cut_off_minority_is_undone_without_loss(rounds_apart, has_fenced_member):
+    """With has_fenced_member, the majority is a quorum, but its intact peers are none."""
     with open_simulation(3, 5) as simulation:
         minority, majority = simulation.hosts[:3], simulation.hosts[3:]
         allow_several_histories(simulation)
@@ -134,10 +135,16 @@ def test_mistaken_recovery_of_a_cut_off_minority_is_undone_without_loss(rounds_a
         wait_for_rounds(simulation, minority, draft.parent.round + 1 + rounds_apart)
         simulation.heal_all()
         wait_until_suspended(simulation, majority)
-        update_ids = simulation.call_peer(majority[0], lambda peer: peer.list_held_updates())
-        simulation.run_until(
-            lambda: "locked out" in majority[0].get_status().suspension_reason, 60, "a denial"
-        )
+        update_ids = {
+            update_id
+            for host in majority
+            for update_id in simulation.call_peer(host, lambda peer: peer.list_held_updates())
+        }
+        assert update_ids
+        if has_fenced_member:
+            restart_wiped_member(simulation, majority[-1], simulation.hosts)
+        simulation.run_until(lambda: majority[0].get_status().denial_reason, 60, "a denial")
+        assert "locked out" in majority[0].get_status().suspension_reason
 
         correct_recovery(simulation, majority)
 

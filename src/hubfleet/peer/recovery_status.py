@@ -94,8 +94,16 @@ async def collect_recovery_status(
     plan = create_plan(reports, ledger, frozen_epoch, fork)
     if not ledger.roster.is_quorum(make_bitmap(plan.survivors if own else plan.intact)):
         await _check_absent_peers(components, replies, request, start_time)
-        check_all_running_answered(context, unanswered.difference(fork.unreachable if fork else ()))
-        if not own:
+        abandoned = set(fork.unreachable if fork else ())
+        # This needs --abandon-newer-history, and a quorum removes nobody, so that history's peers may be running.
+        is_correction = context.installed_epoch > ledger.epoch and ledger.roster.is_quorum(
+            make_bitmap(replies)
+        )
+        if is_correction:
+            epochs = context.messenger.admission.required_epochs
+            abandoned.update(peer_id for peer_id, epoch in epochs.items() if epoch >= context.installed_epoch)
+        check_all_running_answered(context, unanswered - abandoned)
+        if not (own or is_correction):
             check_roster_is_current(context)
     received = await _call_survivor(
         components, plan.source, GetParent(plan.voted_record_hash, ledger.round), Checkpoint

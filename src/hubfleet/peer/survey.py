@@ -60,5 +60,5 @@ def check_all_running_answered(context: PeerContext, unanswered: Collection[int]
         raise ConflictError(
             f"these members are running, but sent this peer no report ({cause}): "
             f"{format_list(sorted(context.roster.list_names(unanswered)))}; continuing without them could fork "
-            "the history, so ask one of them instead, or stop them if their stores are lost"
+            "the history, so ask one of them instead, or stop them if their stores are lost or to be abandoned"
         )
