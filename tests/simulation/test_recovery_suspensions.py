@@ -69,6 +69,7 @@ def test_lost_peer_that_was_enrolled_while_the_survivors_were_off_is_suspended(r
         late.start()
 
         wait_until_suspended(simulation, [late])
+        assert "`hubfleet members add`" in late.get_status().suspension_reason
 
 
 def stop_as_halted(simulation, host, has_proof):

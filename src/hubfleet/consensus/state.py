@@ -246,9 +246,8 @@ class DurableState:
         for signed in filter(None, (state.installed_recovery, *proof)):
             context.install_recovery(signed)
         if state.awaited_timeline_id is not None and not context.is_suspended:
-            context.frozen_epoch = (
-                context.ledger.epoch.get_successor()
-            )  # That recovery's generation is unknown.
+            # That recovery's generation is unknown.
+            context.frozen_epoch = context.ledger.epoch.get_successor()
             if self.fence and self.fence.reason.startswith(LEGACY_FREEZE_REASON):
                 self.fence = Fence(
                     "the store was frozen before the upgrade", timeline_id=state.awaited_timeline_id

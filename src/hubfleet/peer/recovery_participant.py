@@ -103,7 +103,7 @@ class RecoveryParticipant:
             return "`hubfleet recover` has frozen it, and no result has arrived; if this lasts, run the command again"
         timeline = recovery and recovery.decode().timeline
         assert timeline, "only a recovery raises installed_epoch"
-        remedy = "it rejoins once it reaches a member of the recovered fleet"
+        remedy = "it rejoins once it reaches a member, or needs `hubfleet members add` if it is no member"
         if context.messenger.admission.denial_reason:
             remedy = "it is locked out, so enrol the box again with `hubfleet members add`"
         return (
