@@ -6,7 +6,7 @@ import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from promise_check.record import History, get_update_key, is_frozen
+from promise_check.record import History, get_update_key
 from promise_check.settings import compute_quorum_size
 from promise_check.workload import compute_update_weight
 
@@ -225,14 +225,14 @@ def check_monotonic(history: History) -> Iterator[str]:
 
 
 def check_fencing(history: History) -> Iterator[str]:
-    """A peer may be fenced only between a loss of its store and its next vote, and frozen only by a recovery."""
+    """A peer may be fenced only between a loss of its store and its next vote, and suspended only by a recovery."""
     for peer, statuses in history.statuses.items():
         loss_times = [event["time"] for event in history.events["disk_loss"] if event["peer"] == peer]
         voter_time = -math.inf
         for status in statuses:
             reason = status["fence_reason"]
-            if is_frozen(status) and not history.is_recovery_pending(voter_time, status["time"]):
-                reason = status["suspension_reason"]
+            if not history.is_recovery_pending(voter_time, status["time"]):
+                reason = reason or status.get("suspension_reason")
             if reason and not any(voter_time < time < status["time"] for time in loss_times):
                 yield f"intact {peer} stops voting at {history.format_time(status['time'])}: {reason}"
                 break

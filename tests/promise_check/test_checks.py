@@ -206,6 +206,7 @@ EDITS = [
     ("answers", set_fields("answer", {"update_id": "a-5"}, code=410)),
     ("monotonic", add_event(**create_status(55, "a", 4))),
     ("fencing", set_fields("status", {"peer": "a", "round": 5}, fence_reason="damaged")),
+    ("fencing", set_fields("status", {"peer": "a", "round": 5}, suspension_reason="it lacks the recovery")),
     ("lock_out", add_event(kind="roster", time=200, round=20, members=MAJORITY, removed=["e"])),
     ("commit_gap", remove_events("status", round=range(15, 21))),
     ("catch_up", remove_events("status", peer="e", round=range(13, 19))),
