@@ -19,6 +19,9 @@
 #ifndef MAX_WIPES
 #define MAX_WIPES 1
 #endif
+#ifndef HAS_LOST_REPORT
+#define HAS_LOST_REPORT 0
+#endif
 #ifndef WITNESS
 #define WITNESS 0
 #endif
@@ -68,6 +71,7 @@ byte parent[RECORD_COUNT], round[RECORD_COUNT], epoch[RECORD_COUNT];
 byte ancestors[RECORD_COUNT] = 1; /* A set of records, with the record itself. */
 byte roster[RECORD_COUNT] = BIT(FOUNDER_COUNT) - 1;
 byte recovery[MAX_COMMANDS + 2]; /* The signed record of each epoch, or 0. */
+byte listed[MAX_COMMANDS + 2];   /* Its frozen_peers. */
 byte chosen, partial;            /* The records with the votes of a quorum, and the one with a single vote. */
 byte ended;                      /* The epochs of which a quorum has been frozen. */
 byte provisioned = NONE;         /* The first record of the new peer. */
@@ -109,15 +113,17 @@ inline adopt(peer, record) {
   fi;
   if
   :: epoch[record] != epoch[head[peer]] ->
+     check_witness(4, fence_epoch[peer] == epoch[record] && !has(listed[epoch[record]], peer));
      if
-     :: MUTATION == GOSSIP_ENDS_FENCE || fence_epoch[peer] && descends(record, recovery[fence_epoch[peer]]) ->
+     :: MUTATION == GOSSIP_ENDS_FENCE ||
+        (has(fenced, peer) -> fence_epoch[peer] : frozen[peer]) == epoch[record] &&
+        (has(listed[epoch[record]], peer) || MUTATION == GOSSIP_FREEZE_ORDERS) ->
         end_fence(peer)
      :: else ->
         fence_round[peer] = NONE;
         fence_epoch[peer] = 0;
         if
-        :: has(replaced, peer) && !(frozen[peer] && descends(record, recovery[frozen[peer]])) &&
-           MUTATION != REPLACED_STORE_STAYS_UNFENCED ->
+        :: has(replaced | listed[epoch[record]], peer) && MUTATION != REPLACED_STORE_STAYS_UNFENCED ->
            fenced = fenced | BIT(peer)
         :: else
         fi
@@ -273,6 +279,7 @@ inline recover(via, set, order, adds_peer) {
              is_quorum(~intact, value) || !has(chosen, item) || epoch[item] != epoch[value] || descends(value, item))
      }
      recovery[order] = record_count;
+     listed[order] = set;
      append_record(value);
      epoch[recovery[order]] = order;
      if
@@ -353,7 +360,7 @@ inline clear_state() {
   for (item : 0 .. RECORD_COUNT - 1) {
     parent[item] = 0; round[item] = 0; epoch[item] = 0; ancestors[item] = 0; roster[item] = 0
   }
-  for (item : 0 .. MAX_COMMANDS + 1) { recovery[item] = 0 }
+  for (item : 0 .. MAX_COMMANDS + 1) { recovery[item] = 0; listed[item] = 0 }
   each (item) {
     head[item] = 0; vote[item] = 0; installed[item] = 0; frozen[item] = 0;
     fence_round[item] = 0; fence_epoch[item] = 0; voted[item] = 0
@@ -398,11 +405,16 @@ end:
              :: HAS_NEW_PEER && provisioned == NONE -> first_option = true
              :: skip
              fi;
+             if
+             :: HAS_LOST_REPORT -> choose_peer(other) /* It is frozen too, even if its report does not arrive. */
+             :: else -> other = peer
+             fi;
              d_step {
                survey(peer, set);
                if
                :: is_possible && order > highest_epoch && recovery[order] == 0 ->
                   command_count++;
+                  freeze(other, order);
                   recover(peer, set, order, first_option)
                :: else
                fi;

@@ -11,6 +11,7 @@ CONFIGURATIONS: dict[str, Defines] = {
     "two_commands": {"MAX_PROPOSALS": 1},
     "three_commands": {"MAX_COMMANDS": 3, "MAX_PROPOSALS": 1, "MAX_WIPES": 0},
     "two_proposals": {"MAX_COMMANDS": 1},
+    "lost_report": {"HAS_LOST_REPORT": 1, "MAX_COMMANDS": 1},
     "new_peer": {"HAS_NEW_PEER": 1, "MAX_COMMANDS": 1},
     "new_peer_and_rival": {"HAS_NEW_PEER": 1, "MAX_PROPOSALS": 1, "MAX_WIPES": 0},
 }
@@ -49,7 +50,8 @@ def test_mutation_breaks_its_property(
 
 
 @pytest.mark.parametrize(
-    ("witness", "configuration"), [(1, "two_commands"), (2, "new_peer"), (3, "two_commands")]
+    ("witness", "configuration"),
+    [(1, "two_commands"), (2, "new_peer"), (3, "two_commands"), (4, "lost_report")],
 )
 def test_witness_is_reachable(witness: int, configuration: str, tmp_path: Path) -> None:
     defines = {**CONFIGURATIONS[configuration], "WITNESS": witness}
