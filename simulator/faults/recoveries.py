@@ -4,6 +4,7 @@ from contextlib import suppress
 
 from hubfleet.errors import HubfleetError
 from hubfleet.ledger.change import sign_change
+from hubfleet.transport.admission import PROOF_TIMEOUT_SECONDS
 from simulator.faults import processes
 from simulator.faults.context import Fault, FaultContext, Steps
 from simulator.host import Host
@@ -41,7 +42,7 @@ class RecoveryFaults:
         yield from processes.restart_hosts(context, lost)
 
     def recover_cut_off_sides(self, context: FaultContext) -> Steps:
-        """The operator takes the other side of a partition for lost, on one side or on both."""
+        """The operator takes the other side of a partition for lost, on one side or on both, and may correct that."""
         fleet, rng = context.fleet, context.rng
         side = context.sample_hosts(rng.randint(MIN_SURVIVOR_COUNT, len(fleet.hosts) // 2))
         others = [host for host in fleet.all_hosts if host not in side]
@@ -50,6 +51,9 @@ class RecoveryFaults:
             yield from self._run_command(context, rng.choice(hosts))
         yield context.draw_duration()
         fleet.heal_partition(cut_id)
+        if rng.random() < 0.5:
+            yield PROOF_TIMEOUT_SECONDS
+            yield from self._run_command(context, rng.choice(fleet.list_other_hosts(side)))
 
     def recover_through_any_peer(self, context: FaultContext) -> Steps:
         for _ in range(context.rng.randint(1, 3)):
