@@ -47,3 +47,19 @@ record's clip factors if the setting is on.
 
 `test_random_faults.py` imported a deleted class. Its 13 other cases still catch their bugs, with the same seeds and patterns. The bug in the deleted class
 is now a removal that ignores a silent box's updates. Seed 3 catches it, and passes without it.
+
+## Expected failures that passed
+
+The workload draws its values in the order of events, so one passing seed shows little. The figures are simulated.
+
+| row and seed that passed | other runs | decision |
+| --- | --- | --- |
+| `outdated-download-heartbeat-5`, 2 | 40 of 40 seeds pass | Required, and no longer a known issue |
+| `H2-fastest-sites-cut-others-slow`, 0 | 11 of 12; seed 7 needs 210 s for 8 rounds (190 s) | Stays |
+| `slow-site-stated-rate-true`, 3 | 10 of 12; seeds 7 and 9 fail | Stays, since nothing fixed the path of the votes |
+| `coordinator-at-128-kbit-in-20-s-rounds`, 1 | Seed 7 fails | Stays |
+| `relay-port-slow-after-acknowledgement`, 1 | Seed 2 fails | Stays |
+| A site of 32 on a slow link, with stated rates | Fails without them | Stays |
+
+Seed 7 of `slow-site-stated-rate-true` has a gap of 31.4 s (17 s). It has 16.7 s on release 0.3.0, and now with equal mean sample counts, so the probable
+cause is a capped count that costs a second upload.

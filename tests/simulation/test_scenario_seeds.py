@@ -42,7 +42,6 @@ SEEDS_BY_PATTERN = {
 }
 FAILING_RUNS = {
     ("slow-links/slow-site-stated-rate-true", 3),
-    ("catch-up/outdated-download-heartbeat-5", 2),
     ("capacity/sweep-50-percent", 7),
     ("capacity/sweep-70-percent", 7),
     *(("slow-links/coordinator-at-128-kbit-in-20-s-rounds", seed) for seed in (1, 7)),
