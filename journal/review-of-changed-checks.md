@@ -1,4 +1,114 @@
-# Review of checks that changed with their mechanisms
+# Review of the checks that changed after 782c75e
+
+A fault test may not be relaxed to pass. Every modified or deleted line in `tests/`, `simulator/`, `testbed/`, `promise_check/` and `spec/`, from 782c75e
+to 1f8a5ab, was therefore read apart from the change that caused it. The verdicts are model-labelled, and the figures are measured. Changes that only follow
+a new name or signature are not listed. No change was found to hide a wrong model, a fork, or a lost round or update.
+
+## Seeds that passed at 782c75e and are now expected to fail
+
+The suite of 782c75e ran none of these seeds. Any change of timing moves a failure to other seeds, so each row ran on a range of seeds at both commits.
+
+| row | marked seeds | failed at 782c75e | failed later | verdict |
+| --- | --- | --- | --- | --- |
+| `coordinator-loses-power-2-times` | 1 | 3 of 24 | 11 of 24 | **Regression.** A round after two failovers more often defers most of its updates. Of seeds 0 to 15, 2 fail at 782c75e, 1 just before 7af50fa, 3 at 1e6d77c and 8 at its child 22acd47 |
+| `only-fast-source-was-slow` | 1, 5 | 5 of 16 | 5 of 16 | The same rate, on other seeds. The miss of P5 was [fixed later](slow-round-without-a-failover.md) |
+| `no-survivor-is-isolated`, with the random disk delay | All | 6 of 40 | 2 of 40 | No regression. The row of 782c75e, with a constant delay, must still pass. Seeds 0 to 7 pass, so 22 and 24 were added to show the bug |
+
+## Weaker than necessary, and restored
+
+| check | what had been dropped | now |
+| --- | --- | --- |
+| `promise_check/limits.py` | Every fleet of over 10 peers could have the widest limit, up to 225 and 10,000 medians, also an even one | The bound follows the spread, by the manual's formula. `outliers` and `odd_training` pass |
+| `simulator/checkers/update_limits.py` | The same for counts, and removed peers widened it too | The same, whenever the coordinator's table of counts is certain. `test_limit_bounds.py` tests both bounds |
+| `test_deleted_model_of_a_vote_fences_no_peer…` | The P4 checker, for all peers | It runs. Only the peer that cannot write its state file has no deadline |
+| `test_restored_peer_is_fenced` | All four restores started after their neighbours | Three start with them again. They also passed when started 5 s before them |
+| `plant_trust_in_unused_bundles` | It also disabled `_check_forgotten_promise` | That runs, and 4 of 14 seeds expose the bug |
+| `test_restarted_peers_with_a_wrong_hash_and_no_model…` | Its failing read took time, which hid a loop that never yielded | The read fails at once again, so the test covers the fix of that loop |
+| `KNOWN_FAILURES` | No mark was strict | Strict for `fast-neighbour-congested`, which failed on 5 of 5 seeds. Each other row passed on some seeds |
+
+## Following intended behaviour, and as strict as that allows
+
+| check | change | why it holds |
+| --- | --- | --- |
+| `test_restored_peer_is_fenced[original_moved_back]` | The neighbours start first | The test was wrong under load: only they know of the copy, and a peer that reaches none reports its round as `isolated`. It may still report no round once they answer |
+| `plant_trust_in_unused_bundles`, `plant_unchecked_sums` | They also disable `_is_sufficient`, and the second computation of a sum | With either left on, none of 60 seeds reaches the checker under test |
+| `test_planted_bugs`, `test_bug_in_another_checkout_is_caught` | Doubled coefficients replace a delta that is applied twice | No defence is disabled any more. A new test requires that the old bug commits no update |
+| `holder-downlink-slow-after-slow-uplink` | Fixed training times, and no mark | The test was wrong: on seeds 2 and 3 its 14 s began 16.6 and 8.4 s before the update was submitted. The fault and the limit are the same, and 8 of 8 seeds pass |
+| `test_removal_checks`, `test_removal_safety`, `test_members`, `test_membership`, the promise check's site removals | More removals need `--accept-update-loss`, and a refusal names only the silent boxes | The first two files require the refusal and its exact names. A removal without the option is still tested, a staleness window later |
+| `test_dead_box_of_a_large_fleet_has_a_small_share…` | Deleted | It bounded an inference that [lost a round](removal-missed-distant-copies.md). Nothing bounds the cost of that removal now |
+| `test_two_wiped_peers_do_not_acknowledge…` | Another message | A new test keeps the old one, for peers that have joined |
+| `Host.track_repair` | A host is not intact while a destroyed store may supersede it | [That fence is required](late-incarnation.md). The host can stay exempt for the rest of its run, but only after a fault between the draw and the activation of an incarnation |
+| `test_lagging_state_file` (2), `test_restart` | They wait for the held round | A peer reports only what its state file names. The assertions are unchanged |
+| `test_bare_quorum_commits…`, `test_working_space_units` | A refused vector replaces `storage_error`, and inodes have a count of their own | The round must still include every update |
+| `test_full_disk_acknowledges_nothing_and_recovers` | It waits for `storage_error` | Only the failed write of the state file sets it. The refusal must now name the cause |
+| `test_clone_beside_the_original…` | The quorum is paused until the original has answered | A later answer is a documented limit, with a test that is expected to fail |
+| `test_round` (2) | A response before the timeout, and a measured intake rate | A hub is replaced only on evidence. The assertions are unchanged |
+| `test_forks` | Clients download the model after a rejoin | A delta for an abandoned round is refused until then |
+| `test_moved_minority_and_an_unused_peer_do_not_claim…` | The other founders are off | With them every peer answers, which `spec/moves.pml` allows, and a new test requires |
+| `test_checks`: the peak in an empty round | Inverted | It required [the bug](peak-in-empty-rounds.md) |
+| `test_checksummed_files`, `test_statistics` (2), `test_runner`, `test_credentials`, `test_tls` | Other expected results, or a patched constant | Each is still exact |
+| `test_client`, `test_provisioning` | A shorter collect timeout and heartbeat interval | The old values are refused now. Both stay on the same side of the tested limit |
+| `spec/founding.pml` | A restore discards a history that no store knows of | Only for the newly modelled move of an unregistered store. A copy of a registered one is always informed |
+
+## Stricter
+
+| check | change |
+| --- | --- |
+| The removal checker | Each leaving holder must be named in that removal, and a copy that was lost before the signature is no excuse |
+| The P4 checker | Four rows had disabled it. Only their slow peers have another timeout now |
+| `dissemination_outages` | 16 Mbit/s again, at which it [fails](weakened-scenarios.md) |
+| `test_limits`, `test_checksum` | No ordinary update may be limited, and every wrong model must raise |
+| `Workload.verify_history` | It also waits for the updates that it submits itself |
+| `test_stored_fleets`, `test_founding_model` | More fixtures, configurations and mutations |
+
+## From cbae42c to e82a4ed
+
+The modified and deleted lines of that range were read in the same way, and so were several commits that changed a test which is new in it.
+No change was found to hide a wrong model, a fork, or a lost round or update. One hid an unclipped update.
+
+| check | change | verdict |
+| --- | --- | --- |
+| `test_oversized_update_with_a_large_uncapped_count_is_clipped` | ff2b628 replaced its fleet of 4 by one of 6 | **Weakened.** The fleet of 4 fails. Its norms are nearly a multiple of those that `test_one_small_norm…[2]` requires to pass unclipped. It is back as a strict expected failure, with a known issue |
+| `coordinator-loses-power-2-times` | A known failure on every seed, instead of seed 1 | **Weakened, and partly restored.** Of seeds 0 to 15 only 0 fails, with 4 updates for a limit of 8. It had to pass before, and stays marked. Seeds 1 and 9 must pass now, and seed 0 may no longer have an empty round |
+| `only-fast-source-timed-out` | 0579f96 dropped seeds 2, 4, 12 and 16, which had failed | **Restored** without a mark. All four pass |
+| `plant_trust_in_unused_bundles` | It also replaced all of `_is_registered` | **Narrowed.** Only the comparison of claim ids is disabled, and both faults still expose the bug |
+| `test_lost_peer_that_was_enrolled…` | 14fef8a removed every start callback, including the trainers and the round monitor | **Narrowed** to the operator's, which assumes one roster history. It passes |
+| `test_peer_whose_record_an_older_release_has_pruned…` | New, and requires a wait | Right after a fork. Without one the same wait misses P4, which now has an expected failure and a known issue |
+| `Fleet.settings` | The heartbeat interval is clamped, as in a peer | Holds. It changes only intervals outside 0.1 to 12.5 s, and does not follow a peer's raised interval |
+| `test_round_waits_past_its_timeout…` | It expects at least one dissemination | Holds. That is [the new rule](updates-a-round-behind.md), with the same tolerance on both sides |
+| `test_round_waits_for_the_second_upload…[0.125]` | All 12 updates must be included. One had to expire | Stricter |
+| `test_liveness` | 10 flags instead of 8 | Still exact |
+| ca7048b | `recover` waits longer | It changes the product, and no check |
+| `KNOWN_FAILURES` | No mark is strict | Holds. The only strict row is fixed, and must pass |
+
+## From d989f50 to 992364f
+
+The modified and deleted lines of that range were read in the same way. No change was found to hide a wrong model, a fork or a lost round.
+
+| check | change | verdict |
+| --- | --- | --- |
+| `capacity/sweep-70-percent` | 992364f made it a known failure. Its seed fell from 0.835 to 0.791, for a limit of 0.8 | **Weakened, and restored** with the same seed and limit, by [a fix](needless-second-upload.md). Of seeds 0 to 11, 3 failed at d989f50 |
+| `test_restarted_coordinator_without_a_known_plan…` | It passed with an unknown commit time. Its scripted peers now report that time | **Easier set-up.** The old state, a known opening without a known commit, no longer exists. A new test has the same limit with neither, and passes |
+| `test_restarted_coordinator_keeps_the_wait…` | No longer expected to fail, with the same reports | **Narrowed.** A new test has the same limit without them, and passes |
+| `test_restarted_coordinator_closes_as_early…` | Likewise | **Narrowed.** If no peer knows the time, the round closes late. That is [open](restarted-coordinator-missed-the-close.md), with an expected failure and a known issue |
+| `test_successor_waits_for_an_update_that_was_awaited…` | No longer expected to fail. The failover now follows the heartbeat that releases the 202 | **Narrowed.** An update that had its 202 earlier is still forgotten. That is [open](expiry-wait-across-failovers.md), with an expected failure and a known issue |
+| `test_alerts.py` | An isolated peer also has `hubfleet_has_quorum` 0 | Holds. A real one reports that, and the expected alerts are the same |
+| `test_recovery_with_new_peers.py`, `test_abandoned_deltas.py`, `test_removal_restarts.py`, `test_absent_holders.py` | Shared set-up, fewer marks and more cases | The old cases keep their steps and assertions |
+| `test_peer_catches_up_in_time_while…` | 48 s instead of 60 s | Stricter |
+
+## From 992364f to 3a4d922
+
+The modified and deleted lines of that range were read in the same way. No check was found to be weakened, and no passing case got a mark.
+
+| check | change | verdict |
+| --- | --- | --- |
+| The staleness window in the checkers of the simulator and the promise check, and in `test_last_round_of_an_update_is_where…` | It is one round longer at a change | Holds. That is the new rule, and only at those rounds. The checkers derive it from the operator's commands, and now reject the earlier expiry |
+| Two tests of records that an older release has deleted | Their prune has `extends_window=False` | Holds. It stands for a prune of that release |
+| `test_returning_majority_does_not_adopt…`, `test_owner_does_not_acknowledge_with_a_hand_over_copy…`, `test_open_scenarios.py` | Shared set-up | The same steps, seeds and assertions |
+| `test_majority_that_cannot_store_a_model_is_no_quorum`, `sweep-70-percent` on seed 7 | No longer expected to fail | Stricter, with the same set-up |
+| `test_committed_change_reports_the_directories…` | The sync is no longer mocked | Stricter |
+
+## Checks that changed with their mechanisms after 0.3.0
 
 A model that wrote none of these changes compared each with the check that it replaced. The verdicts are from reading, unless a run is named.
 
@@ -9,7 +119,7 @@ A model that wrote none of these changes compared each with the check that it re
 | `test_values_do_not_affect_the_kinds` was deleted | Justified; one exact assertion became a subset |
 | The testbed uses the promise check's checkers (b9874e0) | At least as strict |
 
-## `copy_fixture`
+### `copy_fixture`
 
 Git cannot hold an inode, so the old fixtures were exported with `prepare-move`, which wrote `identity` and `is_moved`. A prepared store is now a copy, and
 is fenced. The helper undoes those two fields and keeps the version byte, the ledger, the votes and the registry, so the old decoders still run. The
@@ -18,7 +128,7 @@ unchanged bytes are tested too: `test_moved_fleets.py` opens them as a minority,
 **Gap.** The present code computes the identity that it later compares. If `get_identity` changed its format, every upgrade in place would be
 fenced, and these tests would pass. Only an upgrade of a directory that the old release has run shows that. `_read_identity` has not changed since 0.3.0.
 
-## `max_update_norm`
+### `max_update_norm`
 
 The product's bound changed (8a8c8d0), and the tests follow it: the tolerance of 1e-12, the seeds and the check of the whole round are the same. The
 renamed test fails if statistics count again, and if counters do. Its limit of 1e-307 follows from the new inputs: 5 / 1.7e308 is 2.9e-308.
@@ -26,7 +136,7 @@ renamed test fails if statistics count again, and if counters do. Its limit of 1
 **Cost.** No fixed bound applies to a statistic, so a faulty box can move a running variance as far as the adaptive limits allow. The training guide and
 the guarantees say so.
 
-## `test_values_do_not_affect_the_kinds`
+### `test_values_do_not_affect_the_kinds`
 
 It asserted the rule that f506c8f reversed, because that rule let a variance become negative in models that release 0.3.0 handled. Its replacements
 test both directions: what may be a variance is a statistic, and what cannot be one is a parameter.
@@ -34,7 +144,7 @@ test both directions: what may be a variance is a statistic, and what cannot be 
 **Weaker.** The Keras test compared the exact list of statistics, and its successor only requires the mean and the variance. The rule does now take a scale
 of ones for a statistic, so that parameter misses stale updates unless the model declares its kinds.
 
-## The testbed's checkers
+### The testbed's checkers
 
 Each of the 17 test functions of `test_checker.py` is in `test_verdict.py`. Two excuses became narrower: a destroyed update that still has a holder
 fails, and an expiry needs the loss of the owner's copy. The converter excuses nothing new.
@@ -43,12 +153,12 @@ The three checks of weights assumed that no update is clipped, so they failed ev
 compute each norm themselves, and both passed on 5 real processes with every update clipped. A probe on separate machines has no norm, so that check trusts the
 record's clip factors if the setting is on.
 
-## Planted bugs that had stopped running
+### Planted bugs that had stopped running
 
 `test_random_faults.py` imported a deleted class. Its 13 other cases still catch their bugs, with the same seeds and patterns. The bug in the deleted class
 is now a removal that ignores a silent box's updates. Seed 3 catches it, and passes without it.
 
-## Expected failures that passed
+### Expected failures that passed
 
 The workload draws its values in the order of events, so one passing seed shows little. The figures are simulated.
 
