@@ -166,6 +166,7 @@ def _describe_recovery(
         )
     if plan.missing_rounds:
         yield f"No survivor holds {len(plan.missing_rounds)} saved rounds: {_format_list(plan.missing_rounds)}."
+        yield "If the fleet had 11 or more peers, `hubfleet restore-round` may rebuild them afterwards."
     if plan.unverified_rounds:
         yield f"{len(plan.unverified_rounds)} old rounds are not verified; run `hubfleet audit --all` afterwards."
     if edit.removed:
