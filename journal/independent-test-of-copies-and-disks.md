@@ -6,7 +6,9 @@ Tried as a new user would, on real processes of one overloaded machine, with the
 
 | tried | runs | result |
 | --- | --- | --- |
-| `remote`, 200 s of random faults, 2 and 3 sites | 2 | Passed |
+| `remote`, 200 to 360 s of random faults, 2 and 3 sites, uplinks of 1 and 50 Mbit/s | 3 | Passed |
+| Seven peers on one uplink of 0.3 Mbit/s | 1 | Included after 174 s |
+| A hub paused during the uploads, alternately with 0.3.0 | 3 each | Its round is 8.7 to 9.8 s longer than the median, and 5.6 to 8.2 s in 0.3.0. The difference was not traced |
 | `remote`: a site destroyed at its acknowledgement, removals in two sites, paused hubs, a paused site, the last other site removed, a slow site, stores of 0.3.0 | 9 | Passed |
 | Four of nine peers killed, 26 old rounds | 1 | Three copies of each after 8 s |
 | `EIO` at the start of every peer, for 20 s: rounds, the latest model, its record, updates | 6 | Nobody fenced. One audit within seconds of the repair missed holders, and one after 30 s did not |
@@ -51,4 +53,4 @@ Wrong guess: the round's wait of 6.5 s for it is the cost. Without the wait the 
 
 ## Changed checks
 - The test of a destroyed site had gone from 80 MB to 8 MB. It has 80 MB again, and destroys the site at the acknowledgement.
-- The other changes only add tests or remove marks of expected failures.
+- The other changes only add tests or remove marks of expected failures. Seven of the new tests, which cover repairs, read errors and slow transfers, were confirmed to fail on 0.3.0.
