@@ -1,6 +1,7 @@
 """Long-lived, bidirectional links: some in the peer's site, the rest between gateways, slowly redrawn.
 
 Links are drawn from the roster, never from neighbours, so that the sides of a healed partition meet again.
+Only the dialler limits the links, since one that this peer refused might be the dialler's only path (promise P4).
 """
 
 import asyncio
@@ -22,7 +23,6 @@ DIALLED_SITE_LINK_COUNT = 2
 INTERIOR_LINK_COUNT = 3  # What a peer that is no gateway dials, all in its site.
 REMOTE_DEGREE = 6  # A gateway with many inbound links dials fewer, which bounds its idle traffic.
 ISOLATED_ROUND_COUNT = 2  # The liveness check of the first round after an isolation may precede it.
-MAX_LINK_COUNT = 64
 REDRAW_HEARTBEATS = 60
 RANDOM_DRAW_ATTEMPTS = 16
 SEARCH_HEARTBEATS = 8
@@ -329,9 +329,6 @@ class Links:
 
     def _on_link(self, channel: Channel, message: Link) -> None:
         if not channel.is_link or (message.is_resumed and channel not in self.channels):
-            if len(self.channels) >= MAX_LINK_COUNT:
-                channel.close()
-                return
             self._add(channel, is_dialled=False, is_resumed=message.is_resumed)
         if message.is_throttled is not None:
             channel.is_throttled = message.is_throttled
