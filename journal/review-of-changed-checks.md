@@ -169,7 +169,7 @@ The workload draws its values in the order of events, so one passing seed shows 
 | `slow-site-stated-rate-true`, 3 | 10 of 12; seeds 7 and 9 fail | Stays, since nothing fixed the path of the votes |
 | `coordinator-at-128-kbit-in-20-s-rounds`, 1 | Seed 7 fails | Stays |
 | `relay-port-slow-after-acknowledgement`, 1 | Seed 2 fails | Stays |
-| A site of 32 on a slow link, with stated rates | Fails without them | Stays |
+| A site of 32 on a slow link | 12 of 12, with and without stated rates. A site of 48 passes, and one of 64 fails as 32 did in 0.3.0 | Required; 64 is expected to fail. Real links were not measured again, so the known issue stays |
 
 Seed 7 of `slow-site-stated-rate-true` has a gap of 31.4 s (17 s). It has 16.7 s on release 0.3.0, and now with equal mean sample counts, so the probable
 cause is a capped count that costs a second upload.

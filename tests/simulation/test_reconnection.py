@@ -43,8 +43,9 @@ def charge_handshakes(monkeypatch):
     [
         13,
         20,
+        32,
         pytest.param(
-            32,
+            64,
             marks=pytest.mark.xfail(
                 raises=AssertionError,
                 strict=False,
