@@ -326,7 +326,7 @@ async def run_roster_changes(fleet: Fleet) -> None:
         await hold_and_heal(fleet, 5)
     victim = fleet.random.choice(fleet.members)
     await faults.kill_peers(fleet, [victim])
-    await change_roster(fleet, "replace", victim)
+    await change_roster(fleet, "replace", victim, f"--accept-update-loss={victim}")
     await hold_and_heal(fleet, 0)
     result = await fleet.run_command("certificates", "renew", "--older-than=0")
     require_condition(set(result["renewed"]) == set(fleet.members), f"certificates renew printed {result}")
