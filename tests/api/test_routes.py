@@ -65,7 +65,7 @@ def test_round_routes_agree_with_each_other(fleet):
 @pytest.mark.parametrize(
     ("method", "target", "expected_status"),
     [
-        ("GET", "/", 404),
+        ("GET", "/missing", 404),
         ("DELETE", "/v1/status", 405),
         ("GET", "/v1/rounds/999999", 404),
         ("GET", "/v1/rounds/999999/model", 404),

@@ -151,6 +151,19 @@ def test_link_opens_only_the_dashboard(browser):
         assert list_texts(browser, "#curve") == ["No update has reported a metric yet."]
 
 
+def test_root_and_trailing_slash_open_the_page_whose_search_finds_a_peer(browser):
+    with run_fleet(peers=5, sites=2) as fleet:
+        page_url, fragment = urldefrag(get_link(fleet.paths[0]))
+        for url in (page_url.removesuffix("dashboard"), f"{page_url}/"):
+            browser.get(f"{url}#{fragment}")
+            wait_for_text(browser, "#viewpoint", "peer0")
+            assert browser.current_url == page_url
+
+        browser.find_element(By.ID, "site-filter").send_keys("PEER4")
+
+        assert list_texts(browser, "#sites strong") == ["yard001"]
+
+
 def test_cluster_up_prints_a_working_link():
     with start_command("cluster", "up", "--peers", 3, "--parameters", 2000, "--round-period", 1) as launcher:
         lines = iter(launcher.stdout.readline, "")

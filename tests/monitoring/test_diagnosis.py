@@ -176,13 +176,13 @@ def test_waiting_for_the_period_gives_the_time_left():
         assert health.progress.endswith(", and has updates from 5 peers")
 
 
-def test_waiting_for_updates_names_the_peers():
+def test_waiting_for_updates_names_the_sites_since_a_relay_holds_back_the_fast_peers():
     with run_fleet(3, 2, round_period=0.0, collect_timeout=500.0, training_time=100.0) as fleet:
         fleet.simulation.run_for(5.0)
         health = fleet.fetch_health(fleet.hosts[0])
         assert (health.level, health.phase) == ("healthy", "waiting_for_updates")
         assert health.progress.startswith("round 3 waits at most 8 min ")
-        assert health.progress.endswith(" more for updates from 5 peers (p0, p1, p2, p3, p4)")
+        assert health.progress.endswith(" more for updates from 2 sites (s0, s1)")
 
 
 def test_overview_shows_lag_and_deferred_updates_on_both_sides_and_their_late_inclusion():

@@ -5,7 +5,9 @@ import hmac
 PAGE_PATH = "/dashboard"
 ASSET_PATH = "/dashboard/{name}"
 OVERVIEW_PATH = "/v1/overview"
-STATIC_PATHS = frozenset({PAGE_PATH, ASSET_PATH})
+REDIRECTS = {"/": "dashboard", "/dashboard/": "../dashboard"}
+"""Relative locations of PAGE_PATH, like the page's own URLs."""
+STATIC_PATHS = frozenset({PAGE_PATH, ASSET_PATH, *REDIRECTS})
 
 
 def derive_dashboard_token(api_token: str) -> str:

@@ -31,6 +31,7 @@ CONDITION_LABELS = {
     Condition.EXPIRED_UPDATE: "updates expired on",
     Condition.BEHIND: f"over {CATCH_UP_SECONDS:g} s behind",
 }
+RECENT_UPDATE_ROUND_COUNT = 3  # A peer without an update for this many base rounds is reported.
 DISK_SPACE_CONDITIONS = (Condition.LOW_DISK, Condition.FULL_DISK)
 _STALLED_PHASES = (
     "locked_out",
@@ -87,6 +88,8 @@ class Observation:
     """The peer hears a quorum of voters, but none has promised for 2 failure timeouts."""
     is_cleanup_pending: bool = False
     """The disks' reported space may still exclude files that the latest commit has made obsolete."""
+    rejected_peers: int = 0
+    """RoundLog.rejected_peers."""
 
     @property
     def is_isolated(self) -> bool:
@@ -110,6 +113,24 @@ class Observation:
             if peer_id in self.live_peers:
                 peers[condition].add(peer_id)
         return peers
+
+    @cached_property
+    def contributors(self) -> set[int]:
+        """The peers of which the open round has an update."""
+        return self.decode_peers(self.fleet_status.contributors) if self.fleet_status else set()
+
+    @cached_property
+    def peers_by_update_problem(self) -> dict[str, set[int]]:
+        """The live peers that contribute nothing to the model, by the label of the cause."""
+        ledger, idle = self.ledger, set[int]()
+        rejected = self.live_peers.intersection(list_bits(self.rejected_peers))
+        # A round without updates is reported by itself, and says nothing about single peers.
+        if ledger.record.updates:
+            idle = self.live_peers - rejected - self.contributors
+            idle -= {update.peer for update in ledger.record.updates}
+            for base_round in range(ledger.round - RECENT_UPDATE_ROUND_COUNT, ledger.round):
+                idle -= self.decode_peers(ledger.settled.bitmaps.get(base_round, b""))
+        return {"update rejected": rejected, "no recent update": idle}
 
     @cached_property
     def capped_peers(self) -> list[str]:
@@ -218,14 +239,16 @@ def _describe_progress(observation: Observation) -> tuple[Phase, str]:
                 f"the archive is full, so {name} waits for `hubfleet prune` or more disk space",
             )
         return "roll_call", f"{name} is checking which peers are live"
-    updates = f"updates from {format_count(len(observation.decode_peers(fleet_status.contributors)), 'peer')}"
+    updates = f"updates from {format_count(len(observation.contributors), 'peer')}"
     if fleet_status.is_closed:
         return "combining", f"{name} is combining {updates}"
     if (open_seconds := heartbeat.open_milliseconds / 1000 + observation.heartbeat_age) < 0:
         return "waiting_for_period", f"{name} opens in {format_duration(-open_seconds)}, and has {updates}"
     time_left = format_duration(heartbeat.left_milliseconds / 1000 - observation.heartbeat_age)
-    if awaited := observation.list_names(observation.decode_peers(fleet_status.awaited)):
-        subject = f"updates from {format_count(len(awaited), 'peer')} ({format_list(awaited)})"
+    if awaited := observation.decode_peers(fleet_status.awaited):
+        # A site's relay holds its batch for the slowest peer, so the coordinator cannot tell which peer is late.
+        sites = sorted({roster.by_id[peer_id].site for peer_id in awaited})
+        subject = f"updates from {format_count(len(sites), 'site')} ({format_list(sites)})"
         return "waiting_for_updates", f"{name} waits at most {time_left} more for {subject}"
     return "waiting_for_updates", f"{name} has {updates}, and closes within {time_left}"
 
@@ -295,11 +318,14 @@ def _list_own_problems(observation: Observation) -> list[str]:
 
 
 def _list_limited_peers(observation: Observation) -> list[str]:
+    rejected = observation.list_names(
+        list_bits(observation.rejected_peers & observation.ledger.roster.bitmap)
+    )
     return [
         f"{label}: {format_list(names)}"
         for label, names in (
             ("sample count capped", observation.capped_peers),
-            ("oversized update clipped", observation.clipped_peers),
+            ("oversized update clipped", sorted(set(observation.clipped_peers).difference(rejected))),
         )
         if names
     ]
@@ -323,6 +349,9 @@ def _list_fleet_problems(observation: Observation) -> list[str]:
         )
         if names and not is_explained:
             problems.append(f"{label}: {format_list(names)}")
+    for label, peer_ids in observation.peers_by_update_problem.items():
+        if peer_ids:
+            problems.append(f"{label}: {format_list(observation.list_names(peer_ids))}")
     body = observation.ledger.record.body
     if body.round > 0 and not body.batches and not body.change:  # A change does not wait for updates.
         problems.append(f"round {body.round:,} included no update")

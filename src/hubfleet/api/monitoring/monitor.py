@@ -92,6 +92,7 @@ class FleetMonitor:
             idle_seconds=idle_seconds,
             is_cleanup_pending=idle_seconds < cleanup_seconds,
             is_connecting=is_connecting,
+            rejected_peers=self._round_log.rejected_peers,
             are_promises_overdue=components.follower.has_voter_contact()
             and not (components.follower.has_quorum_contact() or components.catch_up.is_quorum_read_recent()),
         )

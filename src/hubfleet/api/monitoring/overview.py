@@ -56,17 +56,20 @@ def _list_sites(observation: Observation) -> list[SiteView]:
             label: observation.peers_by_condition[condition] & live_peers
             for condition, label in CONDITION_LABELS.items()
         }
+        groups |= {label: group & live_peers for label, group in observation.peers_by_update_problem.items()}
         problems = [
             f"{label}: {format_list(observation.list_names(group))}"
             for label, group in groups.items()
             if group
         ]
-        state: SiteState = "healthy" if lag == 0 or ledger.round == 0 else "lagging"
+        is_current = lag == 0 if ledger.round else not observation.contributors.isdisjoint(peer_ids)
+        state: SiteState = "healthy" if is_current else "lagging"
         if not live_peers:
             state = "unreachable" if observation.fleet_status else "unknown"
         elif problems:
             state = "degraded"
-        sites.append(SiteView(name, state, len(peer_ids), len(live_peers), lag, problems))
+        names = observation.list_names(peer_ids)
+        sites.append(SiteView(name, state, len(peer_ids), len(live_peers), lag, problems, names))
     return sites
 
 
@@ -84,13 +87,12 @@ def _list_deferred_keys(observation: Observation, held_keys: Iterable[UpdateKey]
 
 def _describe_deferrals(observation: Observation, keys: Iterable[UpdateKey]) -> list[UpdateIssue]:
     ledger, fleet_status, issues = observation.ledger, observation.fleet_status, []
-    contributors = observation.decode_peers(fleet_status.contributors) if fleet_status else set()
     for peer_id, base_round in keys:
         if observation.is_isolated:
             reason = "no quorum can commit it"
         elif fleet_status and peer_id not in observation.live_peers:
             reason = "its peer is unreachable, and this peer holds a copy"
-        elif peer_id in contributors:
+        elif peer_id in observation.contributors:
             reason = f"missed round {base_round + 1:,}; its peer has since delivered an update to the hubs"
         else:
             reason = f"missed round {base_round + 1:,}, and has not reached the hubs"

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 from hubfleet.api.monitoring.views import RoundSummary
 from hubfleet.errors import HubfleetError
+from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.record import EncodedRecord, Rejection
 from hubfleet.peer.components import PeerComponents
 from hubfleet.runtime.tasks import get_time
@@ -43,6 +44,8 @@ class RoundLog:
     """Fills as rounds commit. Records from before the start are fetched only while somebody watches."""
 
     def __init__(self, components: PeerComponents) -> None:
+        self.rejected_peers = 0
+        """Bitmap of the peers whose latest update was rejected, by the records that this process has followed."""
         self._components = components
         self._context = components.context
         self._summaries: dict[int, RoundSummary] = {}
@@ -98,6 +101,8 @@ class RoundLog:
         interval_seconds = self.get_commit_age() if is_seen else None
         self._round, self._change_time, self._is_commit_seen = ledger.round, get_time(), is_seen
         self._add_record(ledger.record, interval_seconds)
+        self.rejected_peers |= make_bitmap(item.update.peer for item in ledger.record.body.rejections)
+        self.rejected_peers &= ~make_bitmap(update.peer for update in ledger.record.updates)
 
     def _add_record(self, record: EncodedRecord, interval_seconds: float | None) -> None:
         self._summaries[record.round] = summarize_record(record, interval_seconds)

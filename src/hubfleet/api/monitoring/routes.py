@@ -6,7 +6,7 @@ from importlib.resources import files
 from aiohttp import web
 
 from hubfleet.api.bodies import create_json_response
-from hubfleet.api.monitoring.access import ASSET_PATH, OVERVIEW_PATH, PAGE_PATH
+from hubfleet.api.monitoring.access import ASSET_PATH, OVERVIEW_PATH, PAGE_PATH, REDIRECTS
 from hubfleet.api.monitoring.monitor import FleetMonitor
 from hubfleet.errors import NotFoundError
 
@@ -47,7 +47,12 @@ def list_monitoring_routes(monitor: FleetMonitor) -> list[web.RouteDef]:
         web.get(OVERVIEW_PATH, get_overview),
         web.get(PAGE_PATH, _get_static_file),
         web.get(ASSET_PATH, _get_static_file),
+        *(web.get(path, _redirect_to_page) for path in REDIRECTS),
     ]
+
+
+async def _redirect_to_page(request: web.Request) -> web.Response:
+    return web.Response(status=302, headers={"Location": REDIRECTS[request.path]})
 
 
 async def _get_static_file(request: web.Request) -> web.Response:

@@ -65,6 +65,7 @@ class SiteView(msgspec.Struct, frozen=True):
     lag: int | None
     """Rounds since the site's newest settled update was due, or None if it has none in the staleness window."""
     problems: list[str]
+    peers: list[str]
 
 
 class HubView(msgspec.Struct, frozen=True):

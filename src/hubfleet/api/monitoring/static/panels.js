@@ -66,7 +66,8 @@ function getSiteSymbol({ state, lag }) {
 
 export function renderSites(overview) {
   const filter = getElement("site-filter").value.trim().toLowerCase();
-  const sites = overview.sites.filter((site) => site.name.toLowerCase().includes(filter));
+  const sites = overview.sites.filter((site) =>
+    [site.name, ...site.peers].some((name) => name.toLowerCase().includes(filter)));
   const isDense = sites.length > MAX_LABELLED_SITE_COUNT;
   const counts = SITE_STATES.map((state) => [state, overview.sites.filter((site) => site.state === state).length]);
   renderChildren("site-legend", counts, () => counts
