@@ -1,6 +1,13 @@
 """Neither the status line nor a site's tile is healthy while a reachable peer contributes nothing."""
 
+import socket
+
 from hubfleet.api.monitoring.views import Overview
+from hubfleet.provisioning.peer_directory import PeerDirectory
+from hubfleet.transport.address import parse_address
+from hubfleet.transport.framing import encode_preamble
+from hubfleet.transport.network import WIRE_VERSION
+from hubfleet.transport.tls_identity import create_context
 from tests.cluster.test_update_limits import run_round
 from tests.cluster.workload import NO_COLLECT_TIMEOUT, wait_until
 
@@ -40,3 +47,24 @@ def test_peer_whose_updates_are_rejected_is_not_called_clipped(create_workload):
 
     run_round(workload, [1] * 5)
     assert fetch_overview(workload).health.problems == []
+
+
+def test_peer_of_another_release_is_named_with_its_wire_version(create_workload):
+    workload = create_workload(peer_count=3, site_count=3)
+    fleet = workload.fleet
+    workload.run_rounds()
+    fleet.stop(fleet.names[-1])
+    observer, old = (PeerDirectory(fleet.get_peer_directory(name)) for name in fleet.names[::2])
+    context = create_context(old.ca_path, old.certificate_path, old.key_path, is_server=False)
+    problem = f"another release (wire protocol 7, not {WIRE_VERSION}): {fleet.names[-1]}"
+
+    def is_named_after_connection():
+        address = parse_address(observer.config.listen_address)
+        with context.wrap_socket(socket.create_connection(address, timeout=30)) as tls_socket:
+            tls_socket.sendall(encode_preamble(7))
+            overview = fetch_overview(workload)
+        return problem in overview.health.problems and problem in overview.sites[-1].problems
+
+    wait_until(is_named_after_connection, "the status names the release")
+    fleet.start(fleet.names[-1])
+    wait_until(lambda: problem not in fetch_overview(workload).health.problems, "the peer is heard again")

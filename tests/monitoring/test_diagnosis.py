@@ -31,7 +31,7 @@ class MonitoredFleet:
                 host.peer.trainer_error = "camera offline" if host in failing_hosts else None
 
     def _attach_monitor(self, host):
-        self.monitors[host] = host.loop.call_now(lambda: FleetMonitor(host.peer))
+        self.monitors[host] = host.loop.call_now(lambda: FleetMonitor(host.peer, dict))
         host.loop.create_task(self.monitors[host].run())
 
     def fetch_health(self, host):

@@ -255,6 +255,20 @@ async def test_bad_stream_closes_the_connection_and_logs_the_cause(fleet, caplog
 
 
 @run_on_uvloop
+async def test_other_wire_version_is_logged_once_and_listed_until_it_expires(fleet, caplog, monkeypatch):
+    client, server = await fleet.start_endpoint(), await fleet.start_endpoint()
+    monkeypatch.setattr("hubfleet.transport.tls._WARNING_INTERVAL_SECONDS", 3600.0)
+    for _ in range(5):
+        with await asyncio.to_thread(client.dial_blocking, server) as tls_socket:
+            tls_socket.sendall(encode_preamble(7))
+            await server.closed.get()
+    assert sum(item.levelname == "WARNING" and "version 7" in item.message for item in caplog.records) == 1
+    assert server.network.get_other_versions() == {client.peer_id: 7}
+    monkeypatch.setattr("hubfleet.transport.tls._OTHER_VERSION_SECONDS", 0.0)
+    assert server.network.get_other_versions() == {}
+
+
+@run_on_uvloop
 async def test_reset_behind_unread_frames_is_reported(fleet):
     client, server = await fleet.start_endpoint(), await fleet.start_endpoint()
     with await asyncio.to_thread(client.dial_blocking, server) as tls_socket:

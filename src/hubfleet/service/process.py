@@ -154,7 +154,7 @@ async def _serve_peer(
                 peer, trainer_spec, config.name, config.site, trainer_settings, on_submit=on_submit
             )
 
-        metrics, monitor = PeerMetrics(peer), FleetMonitor(peer)
+        metrics, monitor = PeerMetrics(peer), FleetMonitor(peer, network.get_other_versions)
         update_tracker, event_logger = UpdateTracker(peer, metrics), EventLogger(peer, monitor)
         routes = Routes(peer, metrics.registry, transfer_count).list_definitions()
         routes += list_monitoring_routes(monitor)

@@ -23,6 +23,15 @@ class FramingError(ValueError):
     """The stream violates the wire format. The connection cannot be used any further."""
 
 
+class WireVersionError(FramingError):
+    def __init__(self, version: int) -> None:
+        super().__init__(
+            f"incompatible protocol: the remote peer uses wire version {version} and this peer uses "
+            f"wire version {WIRE_VERSION}; install the same hubfleet release on both"
+        )
+        self.version = version
+
+
 def encode_preamble(version: int = WIRE_VERSION) -> bytes:
     return _PREAMBLE.pack(_MAGIC, version)
 
@@ -98,10 +107,7 @@ class FrameDecoder:
         if magic != _MAGIC:
             raise FramingError(f"the stream starts with {magic!r}, not with the hubfleet preamble")
         if version != WIRE_VERSION:
-            raise FramingError(
-                f"incompatible protocol: the remote peer uses wire version {version} and this peer uses "
-                f"wire version {WIRE_VERSION}; install the same hubfleet release on both"
-            )
+            raise WireVersionError(version)
         self._finish_field, self._field_size = FrameDecoder._finish_prefix, PREFIX_SIZE
 
     def _finish_prefix(self, field: Buffer) -> None:

@@ -16,6 +16,7 @@ from hubfleet.errors import ConfigurationError
 from hubfleet.runtime.rate_limit import RateLimiter
 from hubfleet.transport.absent_address import bind_absent_address
 from hubfleet.transport.address import ALL_INTERFACES, parse_address
+from hubfleet.transport.framing import WireVersionError
 from hubfleet.transport.keyring import Identity
 from hubfleet.transport.network import SMALL_SEGMENT_BYTES, Connection, FrameHandler, WrongPeerError
 from hubfleet.transport.resolver import Resolver
@@ -34,6 +35,8 @@ _MIN_RETAINED_DIAL_SECONDS = 4.0
 _RETENTION_SECONDS = 5.0
 _ACCEPT_RETRY_SECONDS = 1.0
 _WARNING_INTERVAL_SECONDS = 10.0
+_OTHER_VERSION_SECONDS = 60.0
+"""How long get_other_versions lists a peer after its latest connection."""
 _LISTEN_BACKLOG = 1024
 _TCP_NOTSENT_LOWAT = 25  # From linux/tcp.h. A Python built against old headers lacks the constant.
 _SOCKET_OPTIONS = (
@@ -83,6 +86,8 @@ class TlsNetwork:
         self._outbound: set[TlsConnection] = set()
         self._retained: dict[tuple[str, bool], ssl.SSLSocket] = {}
         """The unfinished handshakes of cancelled dials, by address and has_small_packets."""
+        self._other_versions: dict[int, tuple[int, float]] = {}
+        """By peer id, the latest wire version that was refused, and when."""
         self._resolver = Resolver()
         self._next_warning_time = 0.0
         self._is_closed = False
@@ -94,6 +99,18 @@ class TlsNetwork:
 
     def list_connections(self) -> list[Connection]:
         return [*self._inbound, *self._outbound]
+
+    def get_other_versions(self) -> dict[int, int]:
+        """Return the wire version of each peer that was recently refused for it."""
+        return {
+            peer_id: version
+            for peer_id, (version, time) in self._other_versions.items()
+            if self._loop.time() - time < _OTHER_VERSION_SECONDS
+        }
+
+    def _record_other_version(self, peer_id: int, error: WireVersionError) -> None:
+        self._other_versions[peer_id] = error.version, self._loop.time()
+        self._log_warning(f"closing the connection to peer {peer_id}: {error}")
 
     async def listen(self, handler: FrameHandler) -> None:
         self._handler = handler
@@ -309,7 +326,12 @@ class TlsNetwork:
         if self._is_closed:
             raise ConnectionAbortedError("the network is closed")
         connection = TlsConnection(
-            tls_socket, identity, self._handler, self._receive_buffer, connections.discard
+            tls_socket,
+            identity,
+            self._handler,
+            self._receive_buffer,
+            connections.discard,
+            self._record_other_version,
         )
         connections.add(connection)
         connection.start()

@@ -15,7 +15,13 @@ from contextlib import suppress
 
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.transport.congestion import has_long_queue, select_loss_based_algorithm, uses_bbr
-from hubfleet.transport.framing import FrameDecoder, FramingError, encode_preamble, encode_prefix
+from hubfleet.transport.framing import (
+    FrameDecoder,
+    FramingError,
+    WireVersionError,
+    encode_preamble,
+    encode_prefix,
+)
 from hubfleet.transport.keyring import Identity
 from hubfleet.transport.network import SMALL_SEGMENT_BYTES, FrameHandler, SegmentStats
 
@@ -46,6 +52,7 @@ class TlsConnection:
         handler: FrameHandler,
         receive_buffer: memoryview,
         on_release: Callable[["TlsConnection"], None],
+        on_other_version: Callable[[int, WireVersionError], None],
     ) -> None:
         self.peer_id, self.key_generation, self.is_provisional = identity
         self._socket = tls_socket
@@ -55,6 +62,7 @@ class TlsConnection:
         self._handler = handler
         self._receive_buffer = receive_buffer
         self._on_release = on_release
+        self._on_other_version = on_other_version
         self._loop = asyncio.get_running_loop()
         self._decoder: FrameDecoder | None = FrameDecoder(self._deliver_frame)
         self._send_queue: deque[Buffer] = deque()
@@ -209,6 +217,9 @@ class TlsConnection:
                     decoder.feed(self._receive_buffer[:size])
         except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
             return
+        except WireVersionError as error:
+            self._on_other_version(self.peer_id, error)
+            self.close()
         except (FramingError, ssl.SSLError) as error:
             self._fail(logging.WARNING, error)
         except OSError as error:

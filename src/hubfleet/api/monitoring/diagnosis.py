@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 
 import msgspec
@@ -19,6 +19,7 @@ from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS, Roster
 from hubfleet.peer.views import StatusView
 from hubfleet.provisioning.validation import CATCH_UP_SECONDS
 from hubfleet.runtime.text import format_list
+from hubfleet.transport.network import WIRE_VERSION
 
 CONDITION_LABELS = {
     Condition.FENCED: "fenced",
@@ -90,6 +91,8 @@ class Observation:
     """The disks' reported space may still exclude files that the latest commit has made obsolete."""
     rejected_peers: int = 0
     """RoundLog.rejected_peers."""
+    other_versions: dict[int, int] = field(default_factory=dict)
+    """TlsNetwork.get_other_versions."""
 
     @property
     def is_isolated(self) -> bool:
@@ -102,6 +105,9 @@ class Observation:
     def list_names(self, peer_ids: Iterable[int]) -> list[str]:
         return sorted(map(self.ledger.roster.get_name, peer_ids))
 
+    def describe_groups(self, groups: dict[str, set[int]]) -> list[str]:
+        return [f"{label}: {format_list(self.list_names(group))}" for label, group in groups.items() if group]
+
     @cached_property
     def live_peers(self) -> set[int]:
         return self.decode_peers(self.fleet_status.live_peers) if self.fleet_status else set()
@@ -112,6 +118,15 @@ class Observation:
         for peer_id, condition, _ in self.fleet_status.notices if self.fleet_status else ():
             if peer_id in self.live_peers:
                 peers[condition].add(peer_id)
+        return peers
+
+    @cached_property
+    def peers_by_other_release(self) -> dict[str, set[int]]:
+        """The members that this peer has refused for their wire version, by the label of that version."""
+        peers: dict[str, set[int]] = {}
+        for peer_id in sorted((self.other_versions.keys() & self.ledger.roster.by_id) - self.live_peers):
+            label = f"another release (wire protocol {self.other_versions[peer_id]}, not {WIRE_VERSION})"
+            peers.setdefault(label, set()).add(peer_id)
         return peers
 
     @cached_property
@@ -162,6 +177,7 @@ def diagnose_fleet(observation: Observation) -> Health:
     counts = f"hears {live_count:,} of {len(roster.members):,} peers, needs {roster.quorum_size:,}"
     phase, progress = _describe_progress(observation)
     problems = ([status.fork.summary] if status.fork else []) + _list_own_problems(observation)
+    problems += observation.describe_groups(observation.peers_by_other_release)
     if phase not in ("suspended", "locked_out", "joining"):
         problems += _list_fleet_problems(observation) + _list_limited_peers(observation)
     if observation.is_connecting:
@@ -349,9 +365,7 @@ def _list_fleet_problems(observation: Observation) -> list[str]:
         )
         if names and not is_explained:
             problems.append(f"{label}: {format_list(names)}")
-    for label, peer_ids in observation.peers_by_update_problem.items():
-        if peer_ids:
-            problems.append(f"{label}: {format_list(observation.list_names(peer_ids))}")
+    problems += observation.describe_groups(observation.peers_by_update_problem)
     body = observation.ledger.record.body
     if body.round > 0 and not body.batches and not body.change:  # A change does not wait for updates.
         problems.append(f"round {body.round:,} included no update")

@@ -1,6 +1,7 @@
 """Observes the fleet through one peer."""
 
 import asyncio
+from collections.abc import Callable
 
 from hubfleet.aggregation.vector_store import VectorKind
 from hubfleet.api.monitoring.diagnosis import Observation, diagnose_fleet
@@ -18,8 +19,9 @@ from hubfleet.runtime.tasks import get_time
 class FleetMonitor:
     """Construct it before the peer runs, and on every peer, since each passes fleet status requests on."""
 
-    def __init__(self, peer: Peer) -> None:
+    def __init__(self, peer: Peer, get_other_versions: Callable[[], dict[int, int]]) -> None:
         self._peer = peer
+        self._get_other_versions = get_other_versions
         self._round_log = RoundLog(peer.components)
         self._fleet_status_exchange = FleetStatusExchange(peer, self._round_log)
         self._context = peer.components.context
@@ -92,6 +94,7 @@ class FleetMonitor:
             idle_seconds=idle_seconds,
             is_cleanup_pending=idle_seconds < cleanup_seconds,
             is_connecting=is_connecting,
+            other_versions=self._get_other_versions(),
             rejected_peers=self._round_log.rejected_peers,
             are_promises_overdue=components.follower.has_voter_contact()
             and not (components.follower.has_quorum_contact() or components.catch_up.is_quorum_read_recent()),

@@ -9,7 +9,6 @@ from hubfleet.consensus.messages import Condition
 from hubfleet.ledger.bitmap import decode_bitmap, list_bits
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import UpdateKey
-from hubfleet.runtime.text import format_list
 
 
 def build_overview(observation: Observation, round_log: RoundLog, held_keys: Iterable[UpdateKey]) -> Overview:
@@ -56,12 +55,11 @@ def _list_sites(observation: Observation) -> list[SiteView]:
             label: observation.peers_by_condition[condition] & live_peers
             for condition, label in CONDITION_LABELS.items()
         }
-        groups |= {label: group & live_peers for label, group in observation.peers_by_update_problem.items()}
-        problems = [
-            f"{label}: {format_list(observation.list_names(group))}"
-            for label, group in groups.items()
-            if group
-        ]
+        for label, group in (
+            observation.peers_by_other_release | observation.peers_by_update_problem
+        ).items():
+            groups[label] = group.intersection(peer_ids)
+        problems = observation.describe_groups(groups)
         is_current = lag == 0 if ledger.round else not observation.contributors.isdisjoint(peer_ids)
         state: SiteState = "healthy" if is_current else "lagging"
         if not live_peers:
