@@ -46,6 +46,8 @@ Wipes, replacements and growth use up the margin, and older rounds have no symbo
 | A peer without symbols downloads the model | No new message, but 1,000 times the bytes at 4,000 peers |
 | A peer without symbols has a holder encode them | The rule is local: every peer has its quota of every round. A wiped box downloads 4/n of the archive, beside the 5/n of its copies |
 
+A refresh that finds no copy has the round restored, since the [independent test](independent-test-of-symbols.md) lost a round to two successive minorities.
+
 The survey remains only for the audit, the restoration, and a removal. That one waits only if it lowers some margin to below 0 and a staying peer can still refresh.
 Waiting for every peer's refresh would have blocked the removal of a stolen box for the whole backfill after an upgrade.
 A quota is replaced only below 1.25 times the need, since otherwise each removal would rewrite every file of the fleet.
