@@ -26,6 +26,21 @@ state file has that commit, and a wiped owner has forgotten its pending updates.
 only after the state file is saved would keep a full disk full. So the list has 24 entries: 16, and the 8 updates that can be pending.
 The model also shows the bound of that: two power losses that each forget a full set of keys exceed it.
 
+## Power losses
+The model had assumed one power loss, and a state file that lags by one adopted ledger. It now allows any number, and any lag.
+
+| option | result |
+| --- | --- |
+| Delete an own update's file only after the state file has its commit | Not built: it keeps a full disk full |
+| Truncate the file until then | Not built: after a restart it would look like a damaged update |
+| Until its quorum read ends, the owner counts every later round of its ledger as a later key | Expiry in the model (`NO_LIMIT_ABOVE_STORED_ROUND`): forgotten keys can lie above the stored ledger |
+| The same, and no base round is over 8 above the state file's round | Chosen. The reserve then covers the keys above the ledger |
+
+Neither rule writes anything. The cost is a 503 from a restarted, cut-off box while an update is over 15 rounds old, and from one whose state file is over 8 rounds behind.
+
+The search with two wipes had passed only because its window of 1 allowed no old base round. With a window of 5 it finds an expiry, which is open.
+Untried: a wiped store could record the round of its first quorum read, and count every round up to it as a later key. That needs a stored field.
+
 ## An owner that cannot read its update
 It would answer 503 for ever. Settling the key as `lost` needs every member's answer, which a fleet of 4,000 rarely has. Settling it
 without that proof would destroy an update whose holder is off for 16 rounds, which release 0.3.0 kept for 288. So once the key holds up its owner:

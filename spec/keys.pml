@@ -10,8 +10,8 @@
 #ifndef MAX_WINDOW
 #define MAX_WINDOW 1 /* max_staleness may take any value up to this in each round. */
 #endif
-#ifndef MAX_POWER_LOSSES
-#define MAX_POWER_LOSSES 0
+#ifndef HAS_POWER_LOSSES
+#define HAS_POWER_LOSSES 0 /* Any number of them. */
 #endif
 #ifndef MAX_WIPES
 #define MAX_WIPES 0
@@ -38,6 +38,8 @@
 #define DROPPED_KEY_REOPENS 6
 #define UPGRADE_REOPENS_KEYS 7
 #define REMOVAL_DROPS_LIST 8
+#define NO_LIMIT_BEFORE_QUORUM_READ 9
+#define NO_LIMIT_ABOVE_STORED_ROUND 10
 #ifndef MUTATION
 #define MUTATION NO_MUTATION
 #endif
@@ -77,12 +79,13 @@ bool SETTLED_ONCE = true, ACKNOWLEDGED_NEVER_EXPIRES = true, NO_WITNESS = true;
 
 Ledger fleet;
 Ledger known;  /* In the owner's memory. It may lag by any number of rounds. */
-Ledger stored; /* On the owner's disk: the one that it adopted before known. */
+Ledger stored; /* On the owner's disk: any that it has adopted. */
 byte pending;  /* The keys of the owner's update files. */
 byte unreadable;
 byte sent;     /* The keys with a second copy. Its holder may offer it at any later time, or never. */
 bool is_removed;
-byte power_loss_count, wipe_count, damage_count;
+bool has_read_quorum = true;
+byte wipe_count, damage_count;
 
 /* Only for the properties. */
 byte ever_settled;
@@ -106,11 +109,14 @@ inline choose(variable, first, last) {
 inline submit_update() {
   choose(key, known.window_start, known.round);
   is_allowed = !has(get_closed(known) | pending, key) && size(pending & ~unreadable) < MAX_PENDING_COUNT &&
-               (count_later(key) <= MAX_LATER_COUNT || MUTATION == NO_LIMIT_FOR_NEW_KEY);
+               (count_later(key) <= MAX_LATER_COUNT || MUTATION == NO_LIMIT_FOR_NEW_KEY) &&
+               (!HAS_POWER_LOSSES || key <= stored.round + MAX_PENDING_COUNT || MUTATION == NO_LIMIT_ABOVE_STORED_ROUND);
   for (index : 0 .. ROUND_COUNT - 1) {
     if
     :: index < key && has(pending & ~unreadable, index) && count_later(index) >= MAX_LATER_COUNT &&
        MUTATION != NO_LIMIT_FOR_PENDING_KEYS -> is_allowed = false
+    :: !has_read_quorum && has((pending & ~unreadable) | BIT(key), index) && index + MAX_LATER_COUNT < known.round &&
+       MUTATION != NO_LIMIT_BEFORE_QUORUM_READ -> is_allowed = false
     :: else
     fi
   }
@@ -161,9 +167,6 @@ inline commit_round() {
 
 /* The files of closed keys are deleted at once, and the ledger is stored later. */
 inline adopt_ledger() {
-#if MAX_POWER_LOSSES
-  copy_ledger(stored, known);
-#endif
   copy_ledger(known, fleet);
   pending = pending & ~get_closed(known);
   unreadable = unreadable & pending
@@ -179,8 +182,10 @@ end:
        :: !is_removed && known.round < ROUND_COUNT -> submit_update()
        :: fleet.round < ROUND_COUNT -> commit_round()
        :: known.round < fleet.round -> adopt_ledger()
-       :: power_loss_count < MAX_POWER_LOSSES ->
-          power_loss_count++;
+       :: !has_read_quorum && known.round == fleet.round -> has_read_quorum = true
+       :: HAS_POWER_LOSSES -> copy_ledger(stored, known)
+       :: HAS_POWER_LOSSES ->
+          has_read_quorum = false;
           copy_ledger(known, stored)
        :: wipe_count < MAX_WIPES -> /* The new store takes no update before a quorum has answered. */
           wipe_count++;

@@ -1,5 +1,7 @@
 """An acknowledged update is included however late its box returns, and exactly once (promise P3)."""
 
+import asyncio
+
 import msgspec
 import pytest
 
@@ -145,6 +147,43 @@ def test_new_update_is_refused_below_the_window_or_after_sixteen_later_ones(
                 submit_update(simulation, owner, base_round)
         else:
             wait_for_state(simulation, submit_update(simulation, owner, base_round), "committed")
+
+
+def test_restarted_owner_takes_no_update_that_forgotten_keys_could_close_before_its_quorum_read():
+    settings = msgspec.structs.replace(SETTINGS, max_staleness=288)
+    with run_fleet(2, 3, settings=settings, training_time=0.5) as simulation:
+        owner, _ = pair = simulation.hosts[:2]
+        simulation.workload.submit_delays[owner] = 1e9
+        run_rounds(simulation, 22)
+        cut_id = simulation.partition(pair, simulation.list_other_hosts(pair))
+        owner.lose_power()
+        owner.start()
+        simulation.run_for(30.0)
+        base_round = owner.ledger.round - 16
+
+        with pytest.raises(UnavailableError, match=f"base round {base_round} is over 15 rounds old"):
+            submit_update(simulation, owner, base_round)
+        update_id = submit_update(simulation, owner, base_round + 1)
+
+        simulation.heal_partition(cut_id)
+        simulation.run_until(lambda: owner.get_status().state == "active", 120, "the catch-up")
+        wait_for_state(simulation, update_id, "committed")
+        wait_for_state(simulation, submit_update(simulation, owner, base_round), "committed")
+
+
+def test_owner_takes_no_update_over_eight_rounds_above_its_state_file(monkeypatch):
+    with run_fleet(2, 3, settings=SETTINGS, training_time=0.5, is_audited=False) as simulation:
+        owner = simulation.hosts[0]
+        simulation.workload.submit_delays[owner] = 1e9
+        monkeypatch.setattr(owner.peer.components.state, "_write", lambda: asyncio.sleep(1.0))
+        simulation.run_for(1.0)
+        stored_round = owner.peer.components.state.saved.snapshot.commit.to_commit().round
+        simulation.run_until(lambda: owner.ledger.round == stored_round + 8, 600, "8 rounds")
+        submit_update(simulation, owner, stored_round + 8)
+        simulation.run_until(lambda: owner.ledger.round == stored_round + 9, 600, "the next round")
+
+        with pytest.raises(UnavailableError, match=f"has not stored round {stored_round + 1} yet"):
+            submit_update(simulation, owner, stored_round + 9)
 
 
 @pytest.mark.parametrize("damage", ["wipe_disk", "flip_bit"])

@@ -9,7 +9,7 @@ from tests.spec.test_commit_model import Defines, SearchResult, assert_search_is
 
 CONFIGURATIONS: dict[str, Defines] = {
     "intact_store": {"ROUND_COUNT": 8, "MAX_WINDOW": 5},
-    "power_loss": {"MAX_POWER_LOSSES": 1},
+    "power_losses": {"HAS_POWER_LOSSES": 1, "ROUND_COUNT": 6, "MAX_WINDOW": 4},
     "wipes": {"MAX_WIPES": 2},
     "damaged_files": {"MAX_DAMAGES": 2},
     "upgrade_and_removal": {"ROUND_COUNT": 8, "LEGACY_ROUND_COUNT": 3, "HAS_REMOVAL": 1},
@@ -27,6 +27,11 @@ def test_safety_holds_in_every_state(configuration: str, tmp_path: Path) -> None
     assert_search_is_complete(search_keys_model(CONFIGURATIONS[configuration], tmp_path))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the keys of two wipes can exceed the reserve")
+def test_safety_holds_after_two_wipes_in_a_large_window(tmp_path: Path) -> None:
+    assert_search_is_complete(search_keys_model(CONFIGURATIONS["wipes"] | {"MAX_WINDOW": 5}, tmp_path))
+
+
 @pytest.mark.parametrize(
     ("mutation", "configuration", "violated_property"),
     [
@@ -34,7 +39,9 @@ def test_safety_holds_in_every_state(configuration: str, tmp_path: Path) -> None
         ("NO_LIMIT_FOR_PENDING_KEYS", "intact_store", "ACKNOWLEDGED_NEVER_EXPIRES"),
         ("NO_LIMIT_FOR_NEW_KEY", "intact_store", "ACKNOWLEDGED_NEVER_EXPIRES"),
         ("HIGH_WATER_MARK", "intact_store", "ACKNOWLEDGED_NEVER_EXPIRES"),
-        ("NO_RESERVE", "power_loss", "ACKNOWLEDGED_NEVER_EXPIRES"),
+        ("NO_RESERVE", "power_losses", "ACKNOWLEDGED_NEVER_EXPIRES"),
+        ("NO_LIMIT_BEFORE_QUORUM_READ", "power_losses", "ACKNOWLEDGED_NEVER_EXPIRES"),
+        ("NO_LIMIT_ABOVE_STORED_ROUND", "power_losses", "ACKNOWLEDGED_NEVER_EXPIRES"),
         ("NO_RESERVE", "wipes", "ACKNOWLEDGED_NEVER_EXPIRES"),
         ("DROPPED_KEY_REOPENS", "intact_store", "SETTLED_ONCE"),
         ("UPGRADE_REOPENS_KEYS", "upgrade_and_removal", "SETTLED_ONCE"),

@@ -143,7 +143,9 @@ class PeerComponents:
             self.current_plan,
             follower.has_quorum_contact,
         )
-        self.pending_keys = PendingKeys(context, vector_store, self.replicator, self.locator, follower)
+        self.pending_keys = PendingKeys(
+            context, vector_store, self.replicator, self.locator, follower, state, catch_up.quorum_read
+        )
         self.outcomes = UpdateOutcomes(context, store, self.history, self._has_quorum_contact)
         self.expiry_log = ExpiryLog(context, vector_store, self.history, self.outcomes)
 

@@ -1,8 +1,11 @@
 """Keeps the keys of this peer's unsettled updates open, however late they arrive (promise P3).
 
 Only later keys of the same owner close a key (ledger/settled_lists.py), so the owner limits those. Of LIST_LENGTH,
-MAX_PENDING_COUNT are reserved for keys that it may not know: those that were pending when it lost its store, or
-whose files it deleted for a commit that a power loss then removed from its ledger.
+MAX_PENDING_COUNT are reserved for keys that it may not know: those that were pending when it lost its store.
+
+A power loss can remove a commit from the ledger after the files of its keys were deleted. So until a quorum read has
+restored those commits, every later round of the ledger counts as a later key. The reserve covers the keys above that
+ledger, since no base round exceeds the state file's round by more than MAX_PENDING_COUNT.
 
 An update that this peer cannot read would hold up its later ones for ever. Once it does, it is settled as lost if
 every member confirms that it has no data. If some member is silent, the key stays open until the later ones close it.
@@ -14,6 +17,8 @@ from hubfleet.aggregation.replica_locator import ReplicaLocator
 from hubfleet.aggregation.replicator import UpdateReplicator
 from hubfleet.aggregation.vector_store import VectorStore
 from hubfleet.consensus.follower import Follower
+from hubfleet.consensus.quorum_read import QuorumRead
+from hubfleet.consensus.state import DurableState
 from hubfleet.context import PeerContext
 from hubfleet.errors import InvalidUpdateError, UnavailableError
 from hubfleet.ledger.record import Digest, RoundNumber
@@ -40,12 +45,16 @@ class PendingKeys:
         replicator: UpdateReplicator,
         locator: ReplicaLocator,
         follower: Follower,
+        state: DurableState,
+        quorum_read: QuorumRead,
     ) -> None:
         self._context = context
         self._vector_store = vector_store
         self._replicator = replicator
         self._locator = locator
         self._follower = follower
+        self._state = state
+        self._quorum_read = quorum_read
         self._unreachable_rounds: set[int] = set()
         """The base rounds of the unreadable updates for which the latest search has found no holder."""
 
@@ -61,6 +70,15 @@ class PendingKeys:
     def _count_later_keys(self, base_round: int) -> int:
         settled = self._context.ledger.settled.list_later_base_rounds((self._context.peer_id, base_round))
         return len({*settled, *(item for item in self._list_pending_rounds() if item > base_round)})
+
+    async def wait_for_state_file(self, base_round: int) -> None:
+        """Wait until the reserve covers base_round, which needs no write of its own. Raises UnavailableError."""
+        state, min_round = self._state, base_round - MAX_PENDING_COUNT
+        if not await state.changed.wait_until(
+            lambda: state.saved and state.saved.acceptor.round > min_round,
+            self._context.settings.request_timeout,
+        ):
+            raise UnavailableError(f"this peer has not stored round {min_round} yet; a retry is safe")
 
     def check_new_key(self, base_round: int) -> None:
         """Raise InvalidUpdateError or UnavailableError unless this peer can take an update of an open key."""
@@ -80,14 +98,22 @@ class PendingKeys:
                 f"{held_count} updates of this peer are still deferred, which is the limit; "
                 "retry when one is committed or rejected"
             )
-        for pending_round in pending_rounds - self._unreachable_rounds.intersection(
-            self._list_unreadable_updates()
-        ):
+        pending_rounds -= self._unreachable_rounds.intersection(self._list_unreadable_updates())
+        for pending_round in pending_rounds:
             if pending_round < base_round and self._count_later_keys(pending_round) >= MAX_LATER_COUNT:
                 raise UnavailableError(
                     f"this peer's update for base round {pending_round} is still deferred, and has "
                     f"{MAX_LATER_COUNT} later ones, which is the limit; retry when it is committed or rejected"
                 )
+        result, ledger_round = self._quorum_read.result, self._context.ledger.round
+        lowest_round = min({base_round, *pending_rounds})
+        if ledger_round - lowest_round > MAX_LATER_COUNT and not (
+            result and ledger_round >= result.highest_round
+        ):
+            raise UnavailableError(
+                f"base round {lowest_round} is over {MAX_LATER_COUNT} rounds old, and this peer cannot count its "
+                "later updates until it has caught up with a quorum; a retry is safe"
+            )
 
     async def run(self) -> None:
         while True:
