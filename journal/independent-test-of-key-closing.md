@@ -26,7 +26,9 @@ A key closes only after later base rounds have left the window, so never before 
 | `relay-port-slow-after-acknowledgement` fails on 5 of 8 seeds, also in 0.3.0 | Open. The last fix takes seed 0 from 62 to 42 s, with a limit of 40 s. In the four failures that were read, the slow peer becomes a hub before its first probe ends. Reporting a single failed probe to the coordinator still failed 3 of 8, and [blames fast peers](hub-with-a-slow-uplink.md) |
 | Repeated power losses can exceed the reserve of a list | [Fixed](keys-close-by-progress.md#power-losses) |
 
-From reading only: an update that is submitted again in the round that rejects it as `lost` can get 202 and stay rejected.
+An update that was submitted again in the round that rejects it as `lost` got 202 and stayed rejected, as the simulator has since shown. The owner now answers 503 under the
+same condition under which it reports the loss, which a restart does not change, and 422 after the rejection. Not covered: an owner whose file is deleted, not damaged, and that restarts
+between its report and that commit, with exactly 15 later updates.
 
 ## The changed checks
 - The deleted tests assert waits, drains and proofs that no longer exist. Their replacements require the inclusion, and P5.

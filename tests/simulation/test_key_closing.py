@@ -7,7 +7,9 @@ import pytest
 
 from hubfleet.aggregation.admission import BatchAdmission
 from hubfleet.errors import InvalidUpdateError, UnavailableError
+from hubfleet.ledger.record import parse_update_key
 from hubfleet.ledger.roster import Settings
+from hubfleet.peer.round import Round
 from simulator import Host, store
 from simulator.history import Submission
 from tests.simulation.test_membership import commit_change, retire_hosts, run_fleet, run_rounds
@@ -207,3 +209,30 @@ def test_owner_that_has_lost_its_copy_trains_on_while_the_holder_is_off(damage, 
         run_rounds(simulation, 2)
         assert view.reason == ("expired" if expected_state == "rejected" else None)
         assert holder.get_status().expired_update_count == (expected_state == "rejected")
+
+
+def test_update_that_is_being_rejected_as_lost_is_not_acknowledged_again(monkeypatch):
+    with run_fleet(2, 3, 2, settings=SETTINGS, training_time=0.5, is_audited=False) as simulation:
+        owner, holder, update_id = defer_update_on_pair(simulation)
+        base_round, reject_lost_updates = parse_update_key(update_id)[1], Round._reject_lost_updates
+        rejections = []
+
+        def record_rejections(self, members):
+            rejections.extend(result := reject_lost_updates(self, members))
+            return result
+
+        monkeypatch.setattr(Round, "_reject_lost_updates", record_rejections)
+        holder.wipe_disk()
+        owner.flip_bit(store.get_update_path(update_id))
+        for host in owner, holder:
+            host.start()
+        simulation.workload.submit_delays[owner] = 0.0
+        simulation.run_until(lambda: rejections, 2000, "the proposal of the rejection")
+        assert owner.ledger.settled.is_open((owner.id, base_round))
+
+        with pytest.raises(UnavailableError, match="cannot read its update"):
+            submit_update(simulation, owner, base_round)
+
+        assert wait_for_state(simulation, update_id, "rejected").reason == "lost"
+        with pytest.raises(InvalidUpdateError, match="rejected as lost"):
+            submit_update(simulation, owner, base_round)

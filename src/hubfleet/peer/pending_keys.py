@@ -71,6 +71,9 @@ class PendingKeys:
         settled = self._context.ledger.settled.list_later_base_rounds((self._context.peer_id, base_round))
         return len({*settled, *(item for item in self._list_pending_rounds() if item > base_round)})
 
+    def _is_blocking(self, base_round: int) -> bool:
+        return self._count_later_keys(base_round) >= MAX_LATER_COUNT
+
     async def wait_for_state_file(self, base_round: int) -> None:
         """Wait until the reserve covers base_round, which needs no write of its own. Raises UnavailableError."""
         state, min_round = self._state, base_round - MAX_PENDING_COUNT
@@ -83,6 +86,11 @@ class PendingKeys:
     def check_new_key(self, base_round: int) -> None:
         """Raise InvalidUpdateError or UnavailableError unless this peer can take an update of an open key."""
         pending_rounds, held_count = self._list_pending_rounds(), len(self._replicator.list_own())
+        if base_round in self._list_unreadable_updates() and self._is_blocking(base_round):
+            raise UnavailableError(  # A record that rejects it as lost may have been proposed.
+                f"this peer cannot read its update for base round {base_round}, which has {MAX_LATER_COUNT} "
+                "later ones; retry when it is committed or rejected"
+            )
         if base_round in pending_rounds:
             return
         if base_round < (oldest_round := self._context.ledger.settled.oldest_base_round):
@@ -100,7 +108,7 @@ class PendingKeys:
             )
         pending_rounds -= self._unreachable_rounds.intersection(self._list_unreadable_updates())
         for pending_round in pending_rounds:
-            if pending_round < base_round and self._count_later_keys(pending_round) >= MAX_LATER_COUNT:
+            if pending_round < base_round and self._is_blocking(pending_round):
                 raise UnavailableError(
                     f"this peer's update for base round {pending_round} is still deferred, and has "
                     f"{MAX_LATER_COUNT} later ones, which is the limit; retry when it is committed or rejected"
@@ -121,8 +129,7 @@ class PendingKeys:
             self._unreachable_rounds = {
                 base_round
                 for base_round, update_id in self._list_unreadable_updates().items()
-                if self._count_later_keys(base_round) >= MAX_LATER_COUNT
-                and not await self._search_update(base_round, update_id)
+                if self._is_blocking(base_round) and not await self._search_update(base_round, update_id)
             }
 
     async def _search_update(self, base_round: int, update_id: str) -> bool:

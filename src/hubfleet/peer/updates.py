@@ -13,7 +13,7 @@ from hubfleet.aggregation.manifest import (
 from hubfleet.aggregation.vector_store import Entry, VectorKind
 from hubfleet.errors import ConflictError, InvalidUpdateError, NotFoundError, UnavailableError
 from hubfleet.integrity.checksum import Checksum
-from hubfleet.ledger.record import MAX_SAMPLE_COUNT, Update, parse_update_key
+from hubfleet.ledger.record import LOST_REASON, MAX_SAMPLE_COUNT, Update, parse_update_key
 from hubfleet.peer.components import PeerComponents
 from hubfleet.peer.views import UpdateView
 from hubfleet.runtime.buffers import Buffer, compute_block_digests
@@ -69,6 +69,8 @@ class Updates:
             raise ConflictError(f"another update for base round {base_round} is already settled")
         if outcome.reason == "expired":
             raise InvalidUpdateError(f"base_round {base_round} has expired")
+        if outcome.reason == LOST_REASON:
+            raise InvalidUpdateError(f"the update for base_round {base_round} was rejected as lost")
         return update.id
 
     def _check_pending(self, update: Update) -> None:
