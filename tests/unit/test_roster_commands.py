@@ -9,6 +9,7 @@ from unittest.mock import Mock
 
 import msgspec
 import pytest
+from typer.main import get_command
 
 from hubfleet.cli import members
 from hubfleet.cli.changes import commit_change
@@ -166,3 +167,10 @@ def test_remote_acknowledgement_is_refused_for_a_fleet_of_one_site():
 
     removal.update_settings(acknowledgement=Acknowledgement.SITE)
     assert len(removal.build_roster().members) == 3
+
+
+@pytest.mark.parametrize(("command", "has_option"), [("remove", True), ("replace", True), ("update", False)])
+def test_only_commands_that_remove_a_peer_accept_an_update_loss(command, has_option):
+    parameters = get_command(members.group).commands[command].params
+
+    assert any("--accept-update-loss" in parameter.opts for parameter in parameters) == has_option

@@ -195,7 +195,6 @@ def update_members(
     update_limits: UpdateLimitsOption = None,
     acknowledgement: AcknowledgementOption = None,
     max_update_norm: MaxUpdateNormOption = None,
-    accept_update_loss: UpdateLossOption = None,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     as_json: JsonOption = False,
 ) -> None:
@@ -219,7 +218,6 @@ def update_members(
     elif site is not None:
         edit.update_site(site, **link)
     edit.update_settings(**settings)
-    operation.accept_loss(None, accept_update_loss)
     operation.commit()
 
 
