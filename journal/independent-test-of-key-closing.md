@@ -37,3 +37,8 @@ between its report and that commit, with exactly 15 later updates.
 - The update of an abandoned branch is `deferred` with `is_lost`, as in 0.3.0 before its window ended. Its test now also requires the later rejection.
 - The restart of a hub in mid-upload failed on 11 of 12 seeds, also in 0.3.0, because it required the hub to stay. That requirement was wrong: keeping the hub gains at most 0.5 s,
   and costs 25 s on two of three seeds once other sites have submitted. The test now also runs unpatched, where only the restarted hub may be replaced.
+
+A second reader found that replacement as strict as the original. With `find_unusable` patched, its two assertions together are the original's: the same hubs, and every update in round 1.
+The configuration, the workload and the time of the fault are unchanged, and seed 0 remains. The patch also hides the replacement of any other hub for one request timeout, which the unpatched case covers.
+Only the unpatched case lets the restarted hub go, which rests on the argument above; its numbers were not measured again. Both cases also pass on seeds 2 to 5.
+Despite its name, the test bounds no time: like the original, it requires only that no update misses the round.
