@@ -8,6 +8,9 @@
 - **Exceptions.** A removal hands an update to any staying peer, since refusing would block it in a fleet of two sites. A holder accepts the owner as the other copy
   wherever it is, since the owner places a remote one itself.
 - **Candidates.** With one hub, in the owner's site, and no link to another site, the list of holders was empty. The standby peers of other sites now follow the hubs.
-- **Rejected.** Letting a site that is a majority by itself commit its unacknowledged updates: the 202 for a committed update would then rest on one site.
+- **A site that is a quorum by itself.** At first it committed empty rounds while no other site took a copy, so that no 202 would rest on one site. That was wrong:
+  seed 810000452 showed updates that had been acknowledged earlier staying deferred beside a quorum, since the second copy was also their only path to the hubs.
+  Once every remote candidate has failed, the owner now also hands the update to a relay of its site. That copy acknowledges nothing; the commit does.
+  Destroying that site destroys a majority, which no setting covers.
 - **One site.** `init` and `members` refuse it. A recovery must not be refused, so it resets the setting and says so.
 - **Tests.** `tests/simulation/test_remote_acknowledgement.py`, and the simulator's `destroy_site`, `change_acknowledgement` and `remote copy` checker.

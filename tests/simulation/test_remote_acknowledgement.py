@@ -123,6 +123,23 @@ def test_cut_off_site_acknowledges_only_after_its_link_returns():
         assert len(set(list_holder_sites(simulation, submit_update(simulation, site[0])))) == 2
 
 
+@pytest.mark.parametrize("failure", ["power loss", "partition", "full disk"])
+def test_site_that_is_a_quorum_includes_its_updates_without_another_site(failure):
+    with run_fleet(site_sizes=(3, 1, 1)) as simulation:
+        site, others = simulation.hosts[:3], simulation.hosts[3:]
+        if failure == "partition":
+            simulation.partition(site, others)
+        for host in others:
+            if failure == "power loss":
+                host.lose_power()
+            host.set_disk_full(failure == "full disk")
+
+        for round_number in (2, 3):
+            simulation.wait_for_round(round_number, site)
+            keys = {update.key for update in site[0].ledger.record.updates}
+            assert keys >= {(host.id, round_number - 1) for host in site}
+
+
 def test_pending_update_gets_a_remote_copy_when_the_setting_changes():
     """The site misses the round of the change, and no further round opens for minutes."""
     with run_fleet(SITE) as simulation:

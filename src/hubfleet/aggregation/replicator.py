@@ -99,6 +99,11 @@ class UpdateReplicator:
             if not is_kept and have_all_failed and (hubs := self._list_other_hubs()):
                 # A neighbour that cannot store the copy can still forward it.
                 is_kept = await self._keep_copy_on(entry, [hubs[attempt % len(hubs)]], may_forward=True)
+            if not is_kept and have_all_failed and context.settings.has_remote_acknowledgement:
+                # This site may be a quorum by itself. A copy on a relay acknowledges nothing, but reaches the hubs.
+                tree = self._routes.get_tree(entry.manifest.base_round)
+                if relays := tree.list_holders(self._routes.get_skipped()):
+                    await self._keep_copy_on(entry, relays)
             if not is_kept:
                 await asyncio.sleep(
                     context.heartbeat_interval / 100 if holders else context.heartbeat_interval / 4
