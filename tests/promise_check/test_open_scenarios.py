@@ -9,7 +9,7 @@ import pytest
 
 pytestmark = [
     pytest.mark.skipif(os.geteuid() != 0, reason="needs root"),
-    pytest.mark.xfail(strict=False, raises=AssertionError, reason="listed in the README's known issues"),
+    pytest.mark.xfail(strict=False, raises=AssertionError, reason="listed in docs/known-issues.md"),
 ]
 
 

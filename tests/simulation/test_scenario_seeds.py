@@ -47,7 +47,7 @@ FAILING_RUNS = {
     *(("slow-links/coordinator-at-128-kbit-in-20-s-rounds", seed) for seed in (1, 7)),
     *(("slow-links/relay-port-slow-after-acknowledgement", seed) for seed in (1, 2)),
 }
-IS_OPEN_BUG = pytest.mark.xfail(raises=AssertionError, reason="listed in the README's known issues")
+IS_OPEN_BUG = pytest.mark.xfail(raises=AssertionError, reason="listed in docs/known-issues.md")
 RUNS = [
     pytest.param(name, seed, marks=[IS_OPEN_BUG] * ((name, seed) in FAILING_RUNS))
     for pattern, seeds in SEEDS_BY_PATTERN.items()

@@ -40,6 +40,14 @@ def test_readme_links_to_every_page():
     assert {path.resolve() for path in (CHECKOUT / "docs").glob("*.md")} - targets == set()
 
 
+def test_journal_index_links_to_every_entry():
+    index_path = CHECKOUT / "journal" / "README.md"
+    targets = {target for target, _ in list_links(index_path)}
+    assert {
+        path.resolve() for path in index_path.parent.glob("*.md") if path != index_path
+    } - targets == set()
+
+
 def test_changelog_starts_with_the_current_version():
     version = tomllib.loads((CHECKOUT / "pyproject.toml").read_text("utf-8"))["project"]["version"]
     headings = re.findall(r"^## (.*)$", read_prose(CHECKOUT / "CHANGELOG.md"), flags=re.MULTILINE)

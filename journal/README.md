@@ -1,0 +1,433 @@
+# Journal
+
+One file for each design decision or bug: the problem, the options with their numbers, and the choice. An entry describes the code of its time,
+so a mechanism that it names may have been replaced. The [manual](../README.md#documentation) describes the present.
+
+## Rounds, hubs and voting
+
+- [A coordinator without space for vectors stayed a hub](full-coordinator-stayed-a-hub.md)
+- [A late failover closed the round before the resend](late-failover-closed-too-soon.md)
+- [A peer with a slow uplink replaced a lost hub](slow-peer-as-replacement.md)
+- [A refused vector withdrew its peer's vote](refused-vector-withdrew-vote.md)
+- [A restarted coordinator ignored the latest close](restarted-coordinator-missed-the-close.md)
+- [A round could start new plans for ever](endless-plans.md)
+- [A second late failover defers most updates more often](draft-lost-with-its-hub.md)
+- [A short collect timeout was ignored](short-collect-timeout.md)
+- [A site with a slow uplink stayed a hub](hub-with-a-slow-uplink.md)
+- [A slow round without a failover missed P5](slow-round-without-a-failover.md)
+- [A start waited for the dirty data of other programs](start-waited-for-other-programs.md)
+- [A stop signal killed a starting peer](stop-signal-during-start-up.md)
+- [Commit protocol](commit-protocol.md)
+- [Connected peers reported `isolated` while their disks wrote promises](isolated-while-promising.md)
+- [Coordinators stepped down in turn behind a slow former hub](stall-behind-a-former-hub.md)
+- [Data path](data-path.md)
+- [Hub election](hub-election.md)
+- [Hubs with slow disks were replaced one at a time](slow-hubs-in-turn.md)
+- [Newer batches delayed a site's oldest one](overtaken-batches.md)
+- [No commit for 600 s after the only fast uplink slowed](slow-only-hub.md)
+- [Peers followed a ballot that its coordinator had given up](abandoned-ballot.md)
+- [Repeated outages kept a stalled relay](repeated-outages-kept-a-stalled-relay.md)
+- [Replacing a coordinator](failover.md)
+- [Senders reported healthy hubs as slow](false-slow-hubs.md)
+- [The round as one state machine](round-state-machine.md)
+- [Why a withheld promise needs no change of the model](withheld-promise.md)
+
+## Updates and their copies
+
+- [A committed update was `deferred` after a crash of the fleet](committed-then-deferred.md)
+- [A cut-off pair never replaced the owner's damaged copy](owner-copy-not-replaced.md)
+- [A destroyed site loses its acknowledged updates](destroyed-site.md)
+- [A failover forgot, repeated or overextended the wait for an expiring update](expiry-wait-across-failovers.md)
+- [A healthy peer answered 503 while its second copy progressed](acknowledgement-timed-out-while-copying.md)
+- [A holder with a failed disk confirmed its archive copies](failed-disk-confirms-copies.md)
+- [A hub with a hung disk made updates expire](hung-hub-expired-updates.md)
+- [A hub's death expired the update of a one-box site during its resend](lone-box-resend-expired.md)
+- [A hung fsync blocked the state of an update](hung-fsync-blocked-update-state.md)
+- [A last round waited for an update that was never acknowledged](wait-for-an-unacknowledged-update.md)
+- [A lost second copy moved to a neighbour that was known to be slow](copy-on-a-slow-neighbour.md)
+- [A lower `--max-staleness` expired updates that were acknowledged during the command](lower-staleness-expired-updates.md)
+- [A missing round hid the state of updates in other rounds](update-state-beside-a-missing-round.md)
+- [A peer that returns without its update delays the round](lost-own-update-delays-a-round.md)
+- [A restart forgot a recent expiry](expiry-after-restart.md)
+- [A retry got 202 after the second copy was gone](retry-without-a-second-copy.md)
+- [An acknowledged update expired in its last round](last-round-acknowledgement.md)
+- [An intact update was not included if its file could not be rewritten](failed-rewrite-of-an-update.md)
+- [An oversized update expired behind the upload of its mixed batch](mixed-batch-in-its-last-round.md)
+- [An update expired behind a neighbour with a failed disk](owner-behind-a-failed-disk.md)
+- [An update of store version 2 expired on a read-only disk](old-update-on-a-read-only-disk.md)
+- [An update on a failed disk counted as a copy](update-on-a-failed-disk.md)
+- [An update that got 503 could supersede an acknowledged one](update-after-a-failed-directory-fsync.md)
+- [An update that the coordinator had accepted got 503](accepted-update-got-503.md)
+- [An update with damaged copies expired without a report](damaged-update-expired-silently.md)
+- [Changes on full disks expired deferred updates](changes-expired-deferred-updates.md)
+- [Damage to an update's manifest was noticed only at a restart](damaged-update-trailer.md)
+- [Each dead box of a site delayed the replacement of a copy](slow-copy-replacement.md)
+- [`hubfleet updates` omitted an update that committed meanwhile](updates-missed-a-commit.md)
+- [Keeping an acknowledged update](update-durability.md)
+- [Keys close by their owner's progress](keys-close-by-progress.md)
+- [No copied or re-imaged directory votes by itself](copies-grant-no-vote.md)
+- [On busy links, updates fell a round behind and stayed there](updates-a-round-behind.md)
+- [One coordinator's death expired a connected site's updates](failover-forgets-expiring-updates.md)
+- [One failed read dropped the last copy of an update](update-dropped-after-one-failed-read.md)
+- [Other content was acknowledged beside an unreadable update](conflict-with-an-unreadable-update.md)
+- [The copy of another peer's update could stay on disk without an entry](untracked-update-files.md)
+- [The second copy in another site](remote-acknowledgement.md)
+- [Update ledger](update-ledger.md)
+
+## Catch-up and dissemination
+
+- [A box that returned alone waited for its site's stopped importers](stopped-importers-delayed-a-catch-up.md)
+- [A catch-up waited for one congested or lost source](catch-up-waited-for-one-source.md)
+- [A holder's hung disk made other peers answer 503](hung-holder-blocks-search.md)
+- [A large site finds its only path too late (open)](only-path-of-a-large-site.md)
+- [A peer waited for another site's chunk that its own site already had](stuck-duplicate-requests.md)
+- [A peer with a failed disk forwarded no model](failed-bridge-forwards-no-model.md)
+- [A restarted box imported the model beside its site's delta](model-imported-beside-the-delta.md)
+- [A returning box started again if its site's importer stopped](awaited-import-lost.md)
+- [A returning box waited for the paused peers of its site](catch-up-beside-paused-peers.md)
+- [A site whose peers could not dial each other was found too slowly](site-without-dials-not-found.md)
+- [A site with a saturated uplink lags although its downlink is fast](saturated-uplink-delays-downloads.md)
+- [Catching up within 60 s](catch-up.md)
+- [Every site was shown as lagging with `--max-staleness 0`](lag-without-a-staleness-window.md)
+- [Lagging sites kept many deltas in the memory of other peers](deltas-kept-for-lagging-sites.md)
+- [Paused members blocked a site's only path](paused-members-block-the-only-path.md)
+- [Port probes skipped live names while two lookups hung](names-skipped-by-probes.md)
+- [Reads of old models delayed a slow site's catch-up](reads-delayed-a-catch-up.md)
+- [The peers of a slow site imported different rounds at once](site-imports-several-rounds.md)
+
+## Transport and slow links
+
+- [A black hole on a long path is detected late (open)](late-black-hole-detection.md)
+- [A black hole on a virtual link was not detected](offloaded-control-burst.md)
+- [A cancelled task continues if a request fails at the same time](lost-cancellation.md)
+- [A cut-off site opens over 250 flows a second](flows-above-the-site-limit.md)
+- [A full queue was taken for a wrong MTU](false-black-holes.md)
+- [A large sample count below the limit cost its site a second upload](needless-second-upload.md)
+- [A linked peer that could not dial got no model](linked-peer-cannot-dial.md)
+- [A short outage multiplied a slow site's uploads](outage-multiplied-uploads.md)
+- [An upload that kept progressing timed out and restarted](upload-timed-out-while-progressing.md)
+- [An uploaded batch missed round after round](uploaded-batch-missed-rounds.md)
+- [Control traffic](control-traffic.md)
+- [Control traffic of short rounds delays a slow site (reduced, still open)](control-traffic-delayed-a-slow-site.md)
+- [Lookups of a lost site's names blocked every dial](dns-timeouts.md)
+- [No limit on inbound overlay links](inbound-link-limit.md)
+- [One timeout was taken for a wrong MTU](interrupted-black-hole-diagnosis.md)
+- [Paths that drop only large packets](black-holes.md)
+- [Slow links, and link rates that are missing or wrong](slow-links.md)
+- [The dials of a large site congest its slow link (fixed for 13 peers at 128 kbit/s)](dial-storm-of-a-large-site.md)
+- [Transport: mutual TLS on a non-blocking socket](transport.md)
+- [Uploads that never finished](very-slow-uploads.md)
+- [Votes that pass through a slow site delay a commit](votes-through-a-slow-site.md)
+
+## Archive and retention
+
+- [A committed update was listed as rejected](pruned-update-outcome.md)
+- [A damaged file hides the restored copy of its round](restored-round-behind-a-damaged-file.md)
+- [A full archive kept the fences that a roster change needed to end](fences-on-a-full-archive.md)
+- [A full disk refused the third copy of a round](full-disk-refused-third-copy.md)
+- [A pending prune deleted a model after `ENOSPC` from an fsync](pending-prune-after-a-failed-fsync.md)
+- [A restart while the archive was full made the stall permanent](restart-keeps-the-archive-full.md)
+- [A round that was copied into a running peer was confirmed before it was durable](round-restored-into-a-running-peer.md)
+- [An old round is lost with its 5 holders](all-holders-destroyed.md)
+- [Erasure-code symbols of every round](erasure-code.md)
+- [Full disks](archive-space.md)
+- [Low disks moved every copy of a round into one site](low-disks-left-one-site.md)
+- [Pruning, placement under roster changes, and low disks](retention.md)
+- [Repair, verification and load of the archive](archive-repair.md)
+- [Some rounds had all 5 copies in one site](round-in-one-site.md)
+- [`status` asked for a prune, and the fleet went on by itself](full-archive-before-the-cleanup.md)
+- [The archive repairs of a site delayed its next round](repairs-delay-a-round.md)
+
+## Disks
+
+- [A failed deletion of a vector was never retried](failed-unlink.md)
+- [A failed rewrite destroyed an update of store version 2](eviction-before-a-rewrite.md)
+- [A majority that could not store a model counted as a quorum](unwritable-rounds-counted-as-quorum.md)
+- [A peer that restarted on a read-only disk served nothing](restart-on-a-read-only-disk.md)
+- [A peer with a slow disk reported its rounds too late](slow-disk-delayed-reports.md)
+- [A round was reported before the state file named it](report-before-state-write.md)
+- [A transient EIO at a start fenced the fleet](read-errors-at-a-start.md)
+- [A transient read error removed intact rounds for good](transient-read-errors.md)
+- [A verification read the page cache](verification-read-page-cache.md)
+- [A voted model that stayed unreadable stalled a bare quorum](unreadable-voted-model.md)
+- [Disk: durable writes with many peers on one file system](disk.md)
+- [One hung read blocked the deletion of rounds](hung-read-blocked-cleanup.md)
+- [One unreadable file ended a peer's voting](unreadable-file-stops-peer.md)
+- [Peers that restarted with space for fewer than 9 rounds kept the archive full](restart-below-the-working-space.md)
+- [SIGTERM did not end a peer whose disk hung](sigterm-behind-a-hung-read.md)
+- [The stable path](stable-path.md)
+- [The working space was counted in model files and bytes](working-space-units.md)
+
+## Arithmetic and update limits
+
+- [A catch-up downloaded a delta of up to 8 models](catch-up-with-narrow-dtypes.md)
+- [A fixed bound on updates](max-update-norm.md)
+- [A large count hides an oversized update](large-count-hides-oversized-update.md)
+- [A large minority that grows slowly (open)](slowly-growing-minority.md)
+- [A tied tensor diverged if its names had different kinds](tied-tensor-with-two-names.md)
+- [A transposed copy of a tied tensor is rounded differently](transposed-tied-tensors.md)
+- [Checked sums, and peers that compute or read wrongly](checked-sums.md)
+- [Clipped updates of very different norms shared one factor](dissimilar-updates-shared-a-clip-factor.md)
+- [Errors that the sample and the checksum missed](errors-in-few-values.md)
+- [Faulty updates](faulty-updates.md)
+- [Headers that the safetensors library refuses](header-validity.md)
+- [Integer changes above 2^63](large-integer-deltas.md)
+- [Late updates and statistics](late-statistics.md)
+- [Ordinary updates of a large fleet were limited](limits-of-uneven-fleets.md)
+- [Rounding of 16-bit tensors](sixteen-bit-rounding.md)
+- [Statistics and tied tensors are declared](declared-kinds.md)
+- [Statistics that start at zero](nameless-zero-statistics.md)
+- [Tensors that are tied through their storage failed every trainer](tensors-tied-by-storage.md)
+- [The mean of equal integer deltas](inexact-integer-mean.md)
+- [Tied tensors that start constant](constant-tied-tensors.md)
+- [Weights that one machine computed alone](unchecked-weights.md)
+
+## Recovery and forks
+
+- [A damaged latest model made a recovery drop intact rounds](recovery-with-a-damaged-model.md)
+- [A delta for a round that the operator had abandoned was accepted](delta-for-a-manually-abandoned-round.md)
+- [A halted box reported a fork that a recovery had ended](halted-box-reports-a-settled-fork.md)
+- [A lost box did not halt if the recovery enrolled its row again](reenrolled-box-does-not-halt.md)
+- [A mistaken recovery halts the fleet through a wiped member](mistaken-recovery-halts-the-fleet.md)
+- [A peer that had halted under an older release halted no other](halted-before-the-upgrade.md)
+- [A peer that never started counted towards the quorum of a branch](absent-peer-in-the-quorum-of-a-branch.md)
+- [A peer with a damaged state file abandoned too few rounds](fork-behind-missing-records.md)
+- [A recovery deleted the last copy of a round](recovery-deleted-the-last-copy.md)
+- [A recovery expired an update in its last round](recovery-expires-an-update.md)
+- [A recovery locked out peers that were connected through others](recovery-locked-out-running-peers.md)
+- [A recovery went back behind a survivor's stored rounds](recovery-behind-stored-rounds.md)
+- [A recovery's round was reported before it had 3 copies](recovery-round-without-three-copies.md)
+- [A reused peer id hid the other branch](reused-id-hid-the-other-branch.md)
+- [A survivor from an older release never adopted the recovery](recovery-with-a-migrated-survivor.md)
+- [A wiped survivor accepted a delta for an abandoned round](delta-on-a-wiped-survivor.md)
+- [After a recovery on a full archive, the last rounds kept one copy](recovery-on-a-full-archive-left-one-copy.md)
+- [An unfinished recovery spread an uncommitted round](unfinished-recovery-spread-a-vote.md)
+- [An update for an abandoned round was committed after a recovery](recovery-kept-an-abandoned-update.md)
+- [Joined new peers of a recovery waited for a survivor after a restart](joined-peers-waited-for-a-survivor.md)
+- [Lost peers went on committing after they had reached the recovered fleet](lost-peers-did-not-halt.md)
+- [`mv data/state data/abandoned` blocked the start without a cause](abandoned-directory-is-a-file.md)
+- [No recovery was possible from the model of a pruned round](recovery-from-a-pruned-model.md)
+- [Peers, records and updates that crossed a fork](crossing-branches.md)
+- [Proving ancestry, and ending a fork](ancestry.md)
+- [`recover --inventory` was refused for the stored `--max-staleness`](recovery-refused-for-max-staleness.md)
+- [`recover` asked to abandon rounds that a restart would have kept](recovery-abandoned-replayable-rounds.md)
+- [`recover` called the history complete while it abandoned rounds](recovery-claimed-a-complete-history.md)
+- [`recover` counted the copies of a survivor that it locked out](recovery-counted-a-removed-holder.md)
+- [`recover` did not list an old round whose surviving copies are damaged](recovery-omits-damaged-rounds.md)
+- [`recover` did not list the lost records of pruned migrated rounds](recovery-omitted-lost-migrated-records.md)
+- [`recover` did not list the lost records of pruned rounds](recovery-omitted-lost-pruned-records.md)
+- [`recover` gave up round 0 although every box had its model](recovery-lost-round-zero.md)
+- [`recover` locked out a survivor that could not open its store](recovery-locked-out-a-starting-survivor.md)
+- [`recover` overwrote the last intact copy of the latest model](recovery-ignored-the-published-model.md)
+- [`recover` was refused after a survivor's pause](recovery-refused-after-a-pause.md)
+- [Recoveries have one total order](epochs.md)
+- [Recovery from a lost majority](majority-recovery.md)
+- [Rollbacks that another disk, or the directory itself, can show](rollbacks.md)
+- [Rounds with two copies waited while others got their fifth](repair-order-after-a-recovery.md)
+- [The documented loop exited or idled after `recover` had lowered its peer's round](client-loop-after-a-lowered-round.md)
+- [The new peers of a recovery waited for every survivor](new-peers-need-every-survivor.md)
+- [The order of an interrupted `recover` left peers frozen](late-freeze-order.md)
+- [The proposal of an unfinished recovery was reported as a fork](kept-proposal-was-reported-as-a-fork.md)
+- [The remedy for an interrupted `recover` destroyed acknowledged updates](frozen-peers-lost-updates.md)
+- [The survivors deleted the last copies of a recent round](survivors-deleted-a-recent-round.md)
+- [The wait for a recovery's copies withheld too much](recovery-withheld-too-much.md)
+- [Two recoveries were ordered by their round numbers](rival-recoveries.md)
+
+## Founding, restores and moves
+
+- [A bind mount hid the source of a move](move-source-in-a-container.md)
+- [A destroyed store fenced its successor](late-incarnation.md)
+- [A failed `init` left a fleet behind](init-left-an-unsynced-fleet.md)
+- [A moved fleet waited for ever](move-with-an-unstarted-member.md)
+- [A peer that is cut off in its first download reports no round](cut-during-the-first-download.md)
+- [A peer that started during a roster vote stopped reporting its round](start-during-a-roster-vote.md)
+- [A power loss after a move emptied the moved files](moved-store-not-synced.md)
+- [A re-imaged first roster founded the fleet again, unreported](second-founding.md)
+- [A second founding that reuses an id stops the fleet](second-founding-with-a-reused-id.md)
+- [A stale copy of a 0.2.4 store voted after the upgrade](old-move-sources.md)
+- [An original that a copy had replaced under 0.2.4 voted after the upgrade](migrated-twins.md)
+- [Forks while a store first registers](first-registration.md)
+- [Founding a fleet, and unused directories](founding.md)
+- [`prepare-move` as root left a state file that the service could not read](prepare-move-as-root.md)
+- [`prepare-move` failed with a raw error on an unused directory](prepare-move-without-a-state-file.md)
+- [Recognizing file-level restores](restores.md)
+- [The status of a re-imaged box led to a second founding](status-of-reimaged-founders.md)
+- [Two stores that were swapped during their registration both voted](swapped-stores.md)
+
+## Roster changes and credentials
+
+- [A box that restarted during a drain refused updates while it was cut off](drain-marker-taken-for-a-lock-out.md)
+- [A change was reported as refused, and committed](refused-change-commits.md)
+- [A committed enrolment ended with a bare ENOSPC](error-after-a-committed-enrolment.md)
+- [A cut-off peer reported that the roster already had the values](unconfirmed-no-change.md)
+- [A directory that no change had enrolled ran as another member](uncommitted-enrolment.md)
+- [A drained peer completed the partial copy of an absent owner](partial-copy-during-a-drain.md)
+- [A failed deletion was never repeated](failed-removal-not-retried.md)
+- [A failed renewal left a peer that could not start](renewal-blocked-the-start.md)
+- [A holder that was one roster version behind dropped its new pins](pins-of-a-lagging-holder.md)
+- [A lagging peer acknowledged updates during the vote on its removal](lease-of-a-lagging-peer.md)
+- [A large renewal request had an undocumented error code](error-code-of-a-large-renewal.md)
+- [A lower heartbeat never committed with short rounds and a member off](heartbeat-change-with-short-rounds.md)
+- [A note of two lines in the inventory was refused](inventory-note-taken-for-rows.md)
+- [A peer that missed a prune of store version 3 blocked the removal of a dead box](missed-prune-blocked-a-removal.md)
+- [A refused removal kept the archive full](refused-removal-keeps-the-archive-full.md)
+- [A removal after an upgrade lost an update](removal-after-an-upgrade.md)
+- [A removal counted a copy that its holder no longer pinned](removal-counted-unpinned-copies.md)
+- [A removal did not finish behind two leaving peers](removal-behind-leaving-peers.md)
+- [A removal did not hand over the records of pruned migrated rounds](removal-skipped-migrated-records.md)
+- [A removal lost an acknowledged update](removal-lost-updates.md)
+- [A removal lost the rounds of a link outage](removal-lost-rounds.md)
+- [A removal missed a copy far from its ring entry](removal-missed-distant-copies.md)
+- [A removal on full disks named answering peers as absent](hand-over-without-space.md)
+- [A removal through a leaving box got no outcome](removal-without-an-outcome.md)
+- [A renewal that filled the disk left a peer that could not start](renewal-on-a-full-disk.md)
+- [A repeated renewal skipped the member that had been off](repeated-renewal-skipped-a-member.md)
+- [A restart during the vote on a removal lost the handed-over rounds](pins-lost-in-a-restart.md)
+- [A second retired directory with the same name and id failed the command](retired-directory-collision.md)
+- [Accepted settings crashed or stopped the fleet](settings-that-stop-the-fleet.md)
+- [After a refused removal, new rounds stayed in one site](refused-removal-stopped-archiving.md)
+- [After a restart, a leaving peer confirmed a hand-over copy to its owner](hand-over-copy-after-a-restart.md)
+- [Changing the roster](membership.md)
+- [`cluster up` resumed the members of round 0](launcher-resumed-old-roster.md)
+- [Credentials: revocation, renewal and the authorship of updates](credentials.md)
+- [`members replace --output-directory` reset `api_address`](replacement-reset-addresses.md)
+- [No renewal was possible after `init` under a clock that was ahead](renewal-after-a-wrong-clock.md)
+- [`recover` and `start` took running members for lost](commands-through-a-locked-out-peer.md)
+- [Removed boxes acknowledged updates after they were locked out](lock-out-lapses.md)
+- [Removing a box that does not answer](removal-checks.md)
+- [Removing stopped holders one at a time lost a pruned migrated record](stepwise-removal-lost-a-record.md)
+- [The removal of a box with a hung disk never finished](removal-of-a-hung-disk.md)
+- [The removal of a site waited for an owner that was not drained](removal-waited-for-a-hung-owner.md)
+- [The removal of a slow site never committed while the archive was full](site-removal-with-a-full-archive.md)
+- [Three errors in the inputs of the roster commands](roster-command-inputs.md)
+- [Two concurrent removals blocked each other on a full archive](concurrent-removals-deadlock.md)
+- [Two gaps in the guards of the API token](token-guards.md)
+
+## Upgrades and migrations
+
+- [A command and a peer of different releases](command-formats.md)
+- [A fleet that a newer command had changed could never be upgraded](legacy-changes.md)
+- [A peer from a pruned round of release 0.2.4 catches up](unproven-rounds-set-aside.md)
+- [A removal of stopped peers lost a pruned migrated record without naming it](migrated-records-of-absent-peers.md)
+- [A round of an older release without a record counted as equal](pruned-migrated-rounds.md)
+- [An intact store was overwritten at the upgrade](failed-migration.md)
+- [Commands called a peer of 0.2.4 "not a hubfleet API"](older-peer-called-no-api.md)
+- [The command of 0.2.4 drops a fleet's list of statistics (open)](statistics-dropped-by-an-old-command.md)
+
+## Trainers and adapters
+
+- [A faulty metric in small batches](faulty-metric-in-small-batches.md)
+- [A metric name of 65 characters refused every update](long-metric-names.md)
+- [A NaN loss stopped a Flower client from training](flower-nan-loss.md)
+- [A NaN metric ended the documented loop](nan-metric-ended-the-loop.md)
+- [A peer in an unusual environment](process-environment.md)
+- [A trainer's child in another process group survived its timeout](trainer-child-in-another-group.md)
+- [A trainer's children outlived a killed peer](trainer-children-survived.md)
+- [An adapter's prefix made a valid metric name too long](prefix-invalidated-a-metric-name.md)
+- [Colliding metric names in the adapters](colliding-metric-names.md)
+- [`fit` runs again for one base round after a restart](fit-repeated-after-restart.md)
+- [Means of more than 64 metric names](metric-names-per-round.md)
+- [`memory_limit_mb` counted a mapped file on a tmpfs](memory-limit-counted-tmpfs-files.md)
+- [Module versions in a state_dict](torch-module-versions.md)
+- [Ordinary input that was refused](ordinary-trainer-input.md)
+- [Restarts after a NaN, and while idle](trainer-restarts.md)
+- [The limit of a metric followed each site's median](metric-limit-per-site.md)
+- [The metrics of a capped update lost their weight](metric-weight-of-a-capped-update.md)
+- [The process that creates round 0](initial-model-process.md)
+- [Trainer isolation](trainer-isolation.md)
+- [Unsupported Flower clients](unsupported-flower-clients.md)
+- [What `evaluate` may do in the adapters](evaluate-in-the-adapters.md)
+
+## HTTP API and client
+
+- [A slow model download was aborted on every retry](slow-api-download.md)
+- [Client timeouts and truncated headers](client-timeouts.md)
+- [`Client` repeated an upload that the peer had refused](early-error-retried-for-ever.md)
+- [Connections with unread responses escaped the connection limit](unread-api-responses.md)
+- [Fairness of the API, and the memory limit](api-fairness.md)
+- [The documented loop under faults](client-loop-under-faults.md)
+- [Two slow clients abort each other in the last transfer slot](slow-clients-in-the-last-slot.md)
+- [Two slow clients aborted each other's transfers without end](slow-clients-of-one-slot.md)
+- [Unknown query parameters](unknown-query-parameters.md)
+
+## Monitoring and commands
+
+- [A DNS timeout dropped the cached address](timeout-as-unknown-name.md)
+- [A failing directory fsync blocked a start without a clear error](start-without-a-named-error.md)
+- [A full stderr interrupted the commands](full-stderr-interrupted-commands.md)
+- [A part of the data directory that could not be written went unreported](partial-write-failures-unreported.md)
+- [A peer that could not publish its model called itself healthy](own-disk-error-hidden.md)
+- [A periodic export failed for good](export-without-attribute.md)
+- [A site with full disks was called unreachable just after a commit](full-disks-shown-as-unreachable.md)
+- [A trainer's NaN put a traceback into the log](nan-logged-a-traceback.md)
+- [A trainer's progress bar corrupted log entries](progress-bar-in-log-lines.md)
+- [Alerts in a total outage](alerts-in-a-total-outage.md)
+- [An expiry raised no alert with one scraped peer per site](expiry-on-an-unscraped-peer.md)
+- [`audit --all` waited for a paused peer in every round](audit-with-a-paused-peer.md)
+- [`audit --fleet-directory` failed once a removed box's address was reused](audit-after-address-reuse.md)
+- [`audit` asked only the last of two directories with one peer name](audit-of-directories-with-one-name.md)
+- [`audit` checked nothing after `members replace --output-directory`](audit-after-a-replacement.md)
+- [`audit` reported a round without holders during its prune](audit-during-a-prune.md)
+- [`audit` reported lost rounds when its own source was lost](audit-lost-its-source.md)
+- [`cluster up` stopped its peers although a quorum ran](launcher-stopped-survivors.md)
+- [Each retry of a rejected update raised the count of rejections](rejection-counted-again.md)
+- [Explaining a stall without polling](monitoring.md)
+- [`export` always failed if the peer's fetch took over 120 s](export-timed-out.md)
+- [`export` replaced the last copy of a pruned round](export-replaced-a-pruned-round.md)
+- [Full disks were reported as fences, and the advised recovery froze the fleet](full-disks-reported-as-fences.md)
+- [`HubfleetNoQuorum` ignored peers that cannot vote](no-quorum-alert.md)
+- [`HubfleetUpdateAging` fired in a healthy fleet with short rounds](false-aging-alert.md)
+- [No critical alert fired while every scraped peer was fenced](alerts-without-a-round.md)
+- [One missing round emptied `rounds` and `updates`](missing-round-failed-the-listings.md)
+- [`status` said `healthy` just after a peer with a problem fell silent](healthy-while-a-peer-falls-silent.md)
+- [`status` was `healthy` while a peer lagged by minutes](lagging-peer-was-healthy.md)
+- [`status` was healthy for a second after each commit, despite a problem](problems-vanished-after-a-commit.md)
+- [The audit judged a fleet through a cut-off peer](audit-source.md)
+- [The dashboard and `status` stated false things around a pause or a restart](dashboard-false-states.md)
+- [The export of a module with tied tensors did not load as documented](tied-export-did-not-load.md)
+- [The list of expired updates was incomplete during a failover](expired-list-in-a-failover.md)
+- [The local launcher and how rounds are measured](local-launcher.md)
+- [The log called a failing disk repaired in every round](false-storage-event.md)
+
+## Speed, scale and learning
+
+- [8-bit batches](eight-bit-batches.md)
+- [Does anything but the archive grow?](soak.md)
+- [Does the fleet learn as well as a central server?](learning.md)
+- [Empty rounds raised the peak](peak-in-empty-rounds.md)
+- [Fine-tuning a ResNet-18 on real peers](resnet.md)
+- [Memory that failures kept](memory-of-failures.md)
+- [Round speed on one machine](round-speed.md)
+- [Simulating 4,000 and 10,000 peers](simulated-scale.md)
+- [The main benchmark](main-benchmark.md)
+- [The synthetic task](synthetic-task.md)
+- [What the adapters and the API add to an update](update-costs.md)
+
+## Tests, checks and the code's structure
+
+- [A stored fleet as a test fixture](store-fixture.md)
+- [Baseline](baseline.md)
+- [Contradictions between the documents](document-contradictions.md)
+- [Independent promise check](promise-check.md)
+- [Independent test of declared kinds and the bound on updates](independent-test-of-declared-kinds.md)
+- [Independent test of founding, `start` and moves](independent-test-of-founding.md)
+- [Independent test of slow uploads, repairs, read errors and `--acknowledgement`](independent-test-of-copies-and-disks.md)
+- [Independent test of the adapters and the process environment](independent-test-of-the-adapters.md)
+- [Independent test of the closing of keys](independent-test-of-key-closing.md)
+- [Independent test of the order of recoveries](independent-test-of-epochs.md)
+- [Independent test of the symbols](independent-test-of-symbols.md)
+- [Model check of the commit protocol](model-check.md)
+- [One set of checks for the testbed and the promise check](shared-checkers.md)
+- [Rare failures of two cluster tests](rare-cluster-failures.md)
+- [Review of the checks that changed after 782c75e](review-of-changed-checks.md)
+- [Runs on separate machines](separate-machines.md)
+- [Scenarios that had become weaker](weakened-scenarios.md)
+- [Scripted simulations that passed only on their seed](seed-dependence.md)
+- [Tests that changed with store format 3](replaced-tests.md)
+- [The caveats of release 0.2.4](caveats.md)
+- [The duration of the test suite](test-suite-duration.md)
+- [The lowest dependency versions](lowest-dependency-versions.md)
+- [The simulator](simulator.md)
+- [The table of scenarios](scenario-table.md)
+- [The testbed](testbed.md)
+- [What can be deleted from `src/`](what-can-be-deleted.md)
