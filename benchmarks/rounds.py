@@ -17,14 +17,14 @@ from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
-from hubfleet.api.client import Client
+from hubfleet.api.client.client import Client
 from hubfleet.cluster.local_fleet import LocalFleet, open_local_fleet
 from hubfleet.cluster.processes import ProcessGroup
 from hubfleet.errors import HubfleetError
 from hubfleet.model.files import decode_file
-from hubfleet.peer.views import RoundView
 from hubfleet.provisioning.peer_directory import PeerDirectory
 from hubfleet.service.signals import raise_interrupt_on_signal
+from hubfleet.views import RoundView
 from testbed.recording import (
     PeerTimeline,
     compute_latencies,

@@ -24,7 +24,7 @@ import msgspec
 import psutil
 
 from benchmarks.rounds import check_running, run_on_local_fleet, wait_for_round
-from hubfleet.api.client import Client
+from hubfleet.api.client.client import Client
 from hubfleet.cluster.local_fleet import LocalFleet
 from hubfleet.cluster.processes import ProcessGroup
 from hubfleet.ledger.roster import Settings

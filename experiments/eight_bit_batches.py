@@ -12,11 +12,11 @@ from typing import Literal
 import numpy as np
 from threadpoolctl import threadpool_limits
 
+from hubfleet.codec.quantization import dequantize, quantize
 from hubfleet.ledger.roster import Settings
 from hubfleet.model.files import encode_weights
 from hubfleet.model.header import extract_header
 from hubfleet.model.layout import Layout
-from hubfleet.model.quantization import dequantize, quantize
 from hubfleet.training.fitting import compute_update, copy_model
 from hubfleet.training.synthetic import SyntheticTrainer, create_initial_weights, evaluate_weights
 from hubfleet.training.trainer import FitContext

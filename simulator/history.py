@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 
-from hubfleet.peer.views import RoundView
+from hubfleet.views import RoundView
 
 
 @dataclass(frozen=True)

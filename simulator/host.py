@@ -9,8 +9,8 @@ from typing import TYPE_CHECKING
 from hubfleet.consensus.state import State
 from hubfleet.ledger.genesis import UNUSED_MARKER
 from hubfleet.ledger.roster import Member
-from hubfleet.peer.views import StatusView
 from hubfleet.storage.durable import decode_with_checksum
+from hubfleet.views import StatusView
 from simulator import store
 from simulator.arithmetic import ArithmeticFault, ErrorKind
 from simulator.backup import Backup, RestoreMethod

@@ -12,12 +12,12 @@ from typing import Any, Self, TextIO
 from unittest import mock
 
 from hubfleet.aggregation import manifest, transfer
-from hubfleet.distribution.placement import Placement
+from hubfleet.archive.placement import Placement
+from hubfleet.coordinator import round_timing
 from hubfleet.ledger import ranking
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Commit, EncodedRecord
 from hubfleet.ledger.roster import Roster
-from hubfleet.peer import round_timing
 from hubfleet.transport import pacer
 from simulator.config import FleetConfig
 from simulator.simulation import Simulation

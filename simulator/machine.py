@@ -10,8 +10,8 @@ from hubfleet.ledger.genesis import UNUSED_MARKER, Genesis
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Member
 from hubfleet.peer.peer import Peer
-from hubfleet.peer.rejoin import RestartRequiredError
-from hubfleet.peer.views import StatusView
+from hubfleet.recovery.rejoin import RestartRequiredError
+from hubfleet.views import StatusView
 from simulator.disk import VirtualDisk
 from simulator.keyring import SimulatedKeyring
 from simulator.loop import VirtualLoop

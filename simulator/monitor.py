@@ -3,7 +3,7 @@
 from contextlib import suppress
 
 from hubfleet.errors import PrunedError, UnavailableError
-from hubfleet.peer.views import RoundView
+from hubfleet.views import RoundView
 from simulator import store
 from simulator.checkers.base import Checker
 from simulator.checkers.blame import BlameChecker

@@ -10,7 +10,7 @@ from hubfleet.errors import HubfleetError
 from hubfleet.ledger.change import SignedChange, sign_change
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.roster import Member, Settings
-from hubfleet.peer.founding import sign_start_order
+from hubfleet.membership.bootstrap import sign_start_order
 from hubfleet.peer.peer import Peer
 from simulator.fleet import Fleet
 from simulator.host import Host

@@ -7,10 +7,10 @@ import msgspec
 
 from hubfleet.errors import HubfleetError
 from hubfleet.peer.peer import Peer
-from hubfleet.peer.recovery_plan import TIMELINE_ID_BYTES, FreezeOrder
-from hubfleet.peer.recovery_status import collect_recovery_status, install_recovery
 from hubfleet.provisioning.recovery import RecoveryDraft
 from hubfleet.provisioning.validation import InventoryRow
+from hubfleet.recovery.plan import TIMELINE_ID_BYTES, FreezeOrder
+from hubfleet.recovery.status import collect_recovery_status, install_recovery
 from simulator.checkers.epochs import EpochChecker
 from simulator.fleet import Fleet
 from simulator.host import Host

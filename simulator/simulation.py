@@ -10,8 +10,8 @@ from typing import Self, TextIO, TypeVar
 
 from hubfleet.errors import HubfleetError, NotFoundError, PrunedError, UnavailableError
 from hubfleet.peer.peer import Peer
-from hubfleet.peer.views import RoundView, UpdateView
 from hubfleet.runtime.buffers import Buffer
+from hubfleet.views import RoundView, UpdateView
 from simulator.checkers.p4_catch_up import CATCH_UP_TIMEOUT_SECONDS
 from simulator.checkers.p5_progress import MAX_COMMIT_GAP_SECONDS
 from simulator.config import FleetConfig

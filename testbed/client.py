@@ -6,7 +6,7 @@ import msgspec
 from prometheus_client.parser import text_string_to_metric_families
 
 from hubfleet import Client
-from hubfleet.peer.views import RoundView
+from hubfleet.views import RoundView
 
 _CATCH_UP_METRIC_NAME = "hubfleet_catch_up_served_bytes"
 

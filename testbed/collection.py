@@ -8,7 +8,7 @@ from pathlib import Path
 from hubfleet.audit.checks import Violation
 from hubfleet.audit.live import MAX_CONCURRENT_REQUESTS, fetch_claims, fetch_model, fetch_rounds
 from hubfleet.errors import HubfleetError
-from hubfleet.peer.views import RoundView
+from hubfleet.views import RoundView
 from testbed.history import Submission
 from testbed.load import Load
 from testbed.run_state import RunState

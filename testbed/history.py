@@ -3,7 +3,7 @@
 import msgspec
 
 from hubfleet.audit.checks import RoundClaim, Violation
-from hubfleet.peer.views import RoundView, UpdateView
+from hubfleet.views import RoundView, UpdateView
 from testbed.network.provider import ByteCount, SitePair
 
 

@@ -14,7 +14,7 @@ import safetensors.numpy
 
 from hubfleet.audit.checks import Violation
 from hubfleet.errors import ConflictError, InvalidUpdateError, UnavailableError
-from hubfleet.peer.views import RoundView
+from hubfleet.views import RoundView
 from promise_check.workload import compute_weight
 from testbed.history import History, Submission
 from testbed.recording import read_timelines

@@ -2,7 +2,7 @@
 
 import math
 
-from hubfleet.peer.views import RoundView
+from hubfleet.views import RoundView
 from testbed.history import History
 
 

@@ -14,9 +14,9 @@ import numpy as np
 import psutil
 
 from hubfleet.peer.peer import Peer
-from hubfleet.peer.views import RoundView
 from hubfleet.provisioning.peer_directory import PeerDirectory
 from hubfleet.service.process import run_peer
+from hubfleet.views import RoundView
 from testbed.workload import TRAINER_SPEC, register_trainer
 
 

@@ -10,7 +10,7 @@ import numpy as np
 import safetensors.numpy
 from numpy.typing import NDArray
 
-from hubfleet.peer.views import RoundView
+from hubfleet.views import RoundView
 from promise_check.workload import compute_weight
 from testbed.recording import PeerTimeline
 from testbed.workload import add_delta, compute_sample_count, get_noise

@@ -10,7 +10,7 @@ import msgspec
 
 from benchmarks.learning.load import SyntheticLoad, count_rounds
 from benchmarks.learning.task import Task, Vector, decode_model
-from hubfleet.peer.views import RoundView
+from hubfleet.views import RoundView
 from testbed.history import History
 from testbed.runner import run_scenario
 from testbed.scenario import Scenario

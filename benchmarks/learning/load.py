@@ -14,12 +14,12 @@ import safetensors.numpy
 
 from benchmarks.learning.task import Task, UpdateKey, Vector, decode_model
 from hubfleet.audit.checks import Violation
-from hubfleet.peer.views import RoundView
 from hubfleet.service.limits import limit_blas_threads
 from hubfleet.service.process import run_peer
 from hubfleet.training.loader import BUILT_IN_FACTORIES
 from hubfleet.training.synthetic import SyntheticTrainer
 from hubfleet.training.trainer import FitContext, FitResult, Weights
+from hubfleet.views import RoundView
 from testbed.history import History
 from testbed.load import TrainerLoad
 from testbed.recording import EventRecorder

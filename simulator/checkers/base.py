@@ -1,7 +1,7 @@
 """The events that a checker can observe."""
 
-from hubfleet.peer.views import RoundView, StatusView
 from hubfleet.runtime.buffers import Buffer
+from hubfleet.views import RoundView, StatusView
 from simulator.fleet import Fleet
 from simulator.host import Host
 

@@ -1,6 +1,6 @@
 """No peer is named as faulty unless its reads, its files or its arithmetic have gone wrong."""
 
-from hubfleet.peer.views import StatusView
+from hubfleet.views import StatusView
 from simulator.checkers.base import Checker
 from simulator.host import Host
 

@@ -5,8 +5,8 @@ from functools import partial
 
 from hubfleet.ledger.epoch import Epoch
 from hubfleet.ledger.ledger import Ledger
-from hubfleet.peer.views import RoundView, StatusView
 from hubfleet.provisioning.recovery import RecoveryDraft
+from hubfleet.views import RoundView, StatusView
 from simulator.checkers.base import Checker
 from simulator.fleet import Fleet
 from simulator.host import Host

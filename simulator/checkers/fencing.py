@@ -1,6 +1,6 @@
 """Rule S7: a wiped or restored peer is fenced, and an ordinary reboot never is."""
 
-from hubfleet.peer.views import StatusView
+from hubfleet.views import StatusView
 from simulator.checkers.base import Checker
 from simulator.host import Host
 

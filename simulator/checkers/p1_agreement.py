@@ -1,6 +1,6 @@
 """P1: one committed model per round number, and no commit without a majority."""
 
-from hubfleet.peer.views import RoundView, StatusView
+from hubfleet.views import RoundView, StatusView
 from simulator.checkers.base import Checker
 from simulator.host import Host
 

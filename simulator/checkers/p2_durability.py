@@ -4,8 +4,8 @@ import hashlib
 import itertools
 from collections.abc import Iterator
 
-from hubfleet.peer.views import RoundView
 from hubfleet.runtime.buffers import Buffer
+from hubfleet.views import RoundView
 from simulator import store
 from simulator.checkers.base import Checker
 from simulator.disk import DEFAULT_FREE_BYTES

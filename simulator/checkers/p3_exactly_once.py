@@ -7,8 +7,8 @@ import numpy as np
 import safetensors.numpy
 
 from hubfleet.errors import ConflictError, HubfleetError, PrunedError
-from hubfleet.peer.views import RoundView, UpdateView
 from hubfleet.runtime.buffers import Buffer
+from hubfleet.views import RoundView, UpdateView
 from simulator import store
 from simulator.checkers.base import Checker
 from simulator.checkers.update_limits import LimitModel

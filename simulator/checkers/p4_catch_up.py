@@ -1,6 +1,6 @@
 """P4: a peer never adopts a lower round, and reaches the latest one within 60 s of reconnecting."""
 
-from hubfleet.peer.views import StatusView
+from hubfleet.views import StatusView
 from simulator.checkers.base import Checker
 from simulator.fleet import Fleet
 from simulator.host import Host

@@ -4,7 +4,7 @@ import math
 import statistics
 from collections.abc import Iterator
 
-from hubfleet.peer.views import RoundView
+from hubfleet.views import RoundView
 from simulator.fleet import Fleet
 from simulator.history import Submission
 

@@ -7,7 +7,7 @@ import msgspec
 
 from hubfleet.ledger.change import Change, SignedChange
 from hubfleet.ledger.roster import Acknowledgement
-from hubfleet.peer.update_drain import MARKER_PATH
+from hubfleet.updates.drain import MARKER_PATH
 from simulator import store
 from simulator.faults import disks, links, processes
 from simulator.faults.context import FaultContext, Steps

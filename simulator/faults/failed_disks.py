@@ -2,8 +2,8 @@
 
 import errno
 
-from hubfleet.distribution.round_store import compute_disk_timeout
 from hubfleet.ledger.record import parse_update_key
+from hubfleet.store.round_store import compute_disk_timeout
 from simulator import store
 from simulator.faults import processes
 from simulator.faults.context import FaultContext, Steps

@@ -3,7 +3,7 @@
 import itertools
 from unittest import mock
 
-from hubfleet.distribution import archive_space
+from hubfleet.archive import space as archive_space
 from simulator import store
 from simulator.faults.changes import disturb_change
 from simulator.faults.context import FaultContext, Steps

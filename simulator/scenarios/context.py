@@ -6,7 +6,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from hubfleet.peer.views import RoundView
+from hubfleet.views import RoundView
 from simulator.host import Host
 from simulator.scenarios.observer import Observer
 from simulator.simulation import Simulation

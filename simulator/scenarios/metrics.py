@@ -6,7 +6,7 @@ import operator
 from collections import Counter
 from collections.abc import Callable
 
-from hubfleet.peer.views import IncludedUpdate
+from hubfleet.views import IncludedUpdate
 from simulator import store
 from simulator.checkers.p3_exactly_once import Acknowledgement
 from simulator.host import Host

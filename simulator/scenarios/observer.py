@@ -3,8 +3,8 @@
 from collections import Counter, defaultdict
 from typing import NamedTuple
 
-from hubfleet.peer.views import StatusView
 from hubfleet.runtime.buffers import Buffer
+from hubfleet.views import StatusView
 from simulator import store
 from simulator.checkers.base import Checker
 from simulator.host import Host

@@ -4,15 +4,15 @@ from importlib import import_module
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from hubfleet.api.client import Client, Model
+    from hubfleet.api.client.client import Client, Model
     from hubfleet.errors import HubfleetError
     from hubfleet.training.trainer import FitContext, FitResult, Trainer
 
 __all__ = ["Client", "FitContext", "FitResult", "HubfleetError", "Model", "Trainer"]
 
 _MODULE_BY_NAME = {
-    "Client": "hubfleet.api.client",
-    "Model": "hubfleet.api.client",
+    "Client": "hubfleet.api.client.client",
+    "Model": "hubfleet.api.client.client",
     "HubfleetError": "hubfleet.errors",
     "FitContext": "hubfleet.training.trainer",
     "FitResult": "hubfleet.training.trainer",

@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 import msgspec
 
-from hubfleet.integrity.faults import FaultTable
+from hubfleet.fault_table import FaultTable
 from hubfleet.ledger.change import SIGNATURE_PURPOSE, Change, SignedChange
 from hubfleet.ledger.epoch import FIRST_EPOCH, Epoch
 from hubfleet.ledger.fork import Branches, may_vote

@@ -5,8 +5,8 @@ from collections.abc import Iterator, Mapping
 import numpy as np
 
 from hubfleet.audit.checks import Violation
-from hubfleet.peer.views import RoundView
 from hubfleet.runtime.buffers import Buffer
+from hubfleet.views import RoundView
 from promise_check.workload import compute_weight
 
 PROBE_COUNT = 32

@@ -12,7 +12,7 @@ import msgspec
 
 from hubfleet.audit.checks import RoundClaim, Violation
 from hubfleet.errors import ConfigurationError
-from hubfleet.peer.views import RoundView, UpdateView
+from hubfleet.views import RoundView, UpdateView
 from testbed.history import Usage
 from testbed.network.provider import ByteCount
 

@@ -14,7 +14,7 @@ from hubfleet import Client, HubfleetError
 from hubfleet.cluster.ports import reserve_ports
 from hubfleet.errors import ConflictError, InvalidUpdateError, NotFoundError, PrunedError, UnavailableError
 from hubfleet.model.files import decode_file
-from hubfleet.peer.pending_keys import MAX_PENDING_COUNT
+from hubfleet.updates.pending_keys import MAX_PENDING_COUNT
 from tests.api.support import create_delta, wait_for_unused_round
 from tests.launcher.support import (
     TIMEOUT_SECONDS,

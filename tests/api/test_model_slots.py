@@ -12,9 +12,9 @@ from aiohttp import web
 from aiohttp.test_utils import TestClient, TestServer
 from prometheus_client import CollectorRegistry
 
-from hubfleet.api.routes import Routes
+from hubfleet.api.routes.core import Routes
+from hubfleet.api.routes.slots import PREEMPTION_SECONDS, RequestSlots
 from hubfleet.api.server import serve_api
-from hubfleet.api.slots import PREEMPTION_SECONDS, RequestSlots
 from hubfleet.errors import UnavailableError
 
 HELD_ROUND = 100
@@ -76,7 +76,7 @@ def test_fifth_upload_waits_until_one_of_four_is_acknowledged():
 
 
 def test_two_slow_clients_of_one_slot_both_finish_beside_a_fast_one(monkeypatch):
-    monkeypatch.setattr("hubfleet.api.slots.PREEMPTION_SECONDS", 0.02)
+    monkeypatch.setattr("hubfleet.api.routes.slots.PREEMPTION_SECONDS", 0.02)
 
     async def run_script():
         slots = RequestSlots(1)
@@ -96,8 +96,8 @@ def test_two_slow_clients_of_one_slot_both_finish_beside_a_fast_one(monkeypatch)
 
 
 def test_slow_client_of_one_slot_never_locks_out_a_fast_one(monkeypatch):
-    monkeypatch.setattr("hubfleet.api.slots.PREEMPTION_SECONDS", 0.02)
-    monkeypatch.setattr("hubfleet.api.slots.QUEUE_TIMEOUT_SECONDS", 5.0)
+    monkeypatch.setattr("hubfleet.api.routes.slots.PREEMPTION_SECONDS", 0.02)
+    monkeypatch.setattr("hubfleet.api.routes.slots.QUEUE_TIMEOUT_SECONDS", 5.0)
 
     async def run_script():
         slots = RequestSlots(1)
@@ -142,7 +142,7 @@ def test_download_is_aborted_only_without_progress(monkeypatch, is_stalled):
 
 @pytest.mark.xfail(raises=AssertionError, reason="each retry preempts the other client")
 def test_two_slow_clients_finish_beside_three_long_transfers(monkeypatch):
-    monkeypatch.setattr("hubfleet.api.slots.PREEMPTION_SECONDS", 0.02)
+    monkeypatch.setattr("hubfleet.api.routes.slots.PREEMPTION_SECONDS", 0.02)
 
     async def run_script():
         slots = RequestSlots(4)

@@ -8,7 +8,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 
 from hubfleet.api.admin_client import AdminClient
-from hubfleet.api.probing_client import ProbingClient
+from hubfleet.api.client.probing_client import ProbingClient
 from hubfleet.api.recovery_client import RecoveryClient
 from hubfleet.errors import UnavailableError
 from tests.launcher.support import run_fleet

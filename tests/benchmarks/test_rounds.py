@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
-from hubfleet.peer.views import IncludedUpdate, RoundView
+from hubfleet.views import IncludedUpdate, RoundView
 from testbed.recording import PeerTimeline, RoundEvent, compute_latencies, summarize_latencies
 from testbed.verification import VerificationError, verify_agreement, verify_rounds
 from testbed.workload import add_delta, compute_sample_count, create_seeded_model, get_noise

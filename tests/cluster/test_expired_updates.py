@@ -6,7 +6,7 @@ import re
 import numpy as np
 import pytest
 
-from hubfleet.api.client import Client
+from hubfleet.api.client.client import Client
 from testbed.fleet import Fleet
 from tests.cluster.admin_commands import parse_lines, run_as_admin, run_through_peer
 from tests.cluster.test_removal_safety import defer_update

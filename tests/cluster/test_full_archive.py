@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from hubfleet.api.probing_client import ProbingClient
+from hubfleet.api.client.probing_client import ProbingClient
 from hubfleet.cluster.ports import LOOPBACK_HOST, reserve_ports
 from hubfleet.errors import PrunedError
 from hubfleet.model.files import encode_weights

@@ -76,7 +76,7 @@ def test_lower_round_of_a_rolled_back_or_fenced_peer_is_not_returned(monkeypatch
     client, status = Client("127.0.0.1:1"), Mock(round=5, state="active", is_voter=True)
     monkeypatch.setattr(client, "_get_json", Mock(return_value=status))
     monkeypatch.setattr(client, "_download_model", Mock())
-    monkeypatch.setattr("hubfleet.api.client.decode_file", Mock())
+    monkeypatch.setattr("hubfleet.api.client.client.decode_file", Mock())
     assert client.wait_for_model().round == 5
     status.configure_mock(round=4, state=state, is_voter=is_voter)
 

@@ -10,7 +10,7 @@ import pytest
 from typer.testing import CliRunner
 
 from hubfleet.api.admin_client import AdminClient
-from hubfleet.api.bodies import MAX_MSGPACK_BYTES
+from hubfleet.api.routes.bodies import MAX_MSGPACK_BYTES
 from hubfleet.api.schema import BadRequestError, BodyTooLargeError, UnauthorizedError
 from hubfleet.cli.main import create_application
 from hubfleet.errors import HubfleetError, InvalidUpdateError, UnavailableError

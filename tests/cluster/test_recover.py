@@ -13,7 +13,7 @@ import pytest
 from hubfleet import Client
 from hubfleet.cluster.ports import LOOPBACK_HOST, reserve_ports
 from hubfleet.errors import InvalidUpdateError, UnavailableError
-from hubfleet.peer.views import RoundView
+from hubfleet.views import RoundView
 from tests.cluster.admin_commands import (
     copy_admin_with_other_key,
     parse_lines,

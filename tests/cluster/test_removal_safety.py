@@ -12,7 +12,7 @@ from typer.testing import CliRunner
 from hubfleet.api.admin_client import AdminClient
 from hubfleet.cli.main import create_application
 from hubfleet.errors import HubfleetError
-from hubfleet.peer.views import RoundView
+from hubfleet.views import RoundView
 from testbed.fleet import Fleet
 from tests.cluster.workload import NO_COLLECT_TIMEOUT, Workload, WorkloadFactory
 

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from hubfleet.errors import InvalidUpdateError, PrunedError
-from hubfleet.peer.views import RoundView
+from hubfleet.views import RoundView
 from testbed.fleet import Fleet
 from tests.cluster.admin_commands import (
     copy_admin_with_other_key,

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
-from hubfleet.peer.views import RoundView
+from hubfleet.views import RoundView
 from tests.cluster.workload import NO_COLLECT_TIMEOUT, Tensors, Workload, WorkloadFactory, create_tensors
 
 FEATURE_COUNT, CLASS_COUNT = 64, 5

@@ -14,7 +14,7 @@ from hubfleet.api.admin_client import AdminClient
 from hubfleet.api.schema import Status
 from hubfleet.audit.live import run_audit
 from hubfleet.errors import UnavailableError
-from hubfleet.peer.views import RoundView
+from hubfleet.views import RoundView
 from promise_check.workload import compute_weight
 from testbed.fleet import Fleet
 from tests.cluster.submission import submit_for_current_model

@@ -12,11 +12,11 @@ import safetensors.numpy
 
 from hubfleet.api.admin_client import AdminClient
 from hubfleet.consensus.state import State
-from hubfleet.distribution.round_store import StoredCommit
 from hubfleet.errors import PrunedError
 from hubfleet.ledger.change import CommittedChange
-from hubfleet.peer.expiry_log import Expiry
 from hubfleet.storage.durable import STORE_VERSION, decode_with_checksum, encode_with_checksum
+from hubfleet.store.round_store import StoredCommit
+from hubfleet.updates.expiry_log import Expiry
 from tests.cluster.workload import wait_until
 from tests.compatibility.stored_fleet import (
     FIXTURE_DIRECTORY,

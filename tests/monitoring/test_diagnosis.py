@@ -9,7 +9,7 @@ import pytest
 from hubfleet.api.metrics import PeerMetrics
 from hubfleet.api.monitoring.fleet_status import FleetStatusExchange
 from hubfleet.api.monitoring.monitor import FleetMonitor
-from hubfleet.distribution.archive_space import compute_round_bytes
+from hubfleet.archive.space import compute_round_bytes
 from hubfleet.ledger.roster import Settings
 from simulator import FleetConfig, Simulation, create_sites
 from tests.simulation.test_membership import commit_change

@@ -12,8 +12,8 @@ from cryptography.hazmat.primitives.serialization import Encoding
 from prometheus_client.parser import text_string_to_metric_families
 
 from hubfleet.api.admin_client import AdminClient
+from hubfleet.archive.history import Branch, GetCommit
 from hubfleet.cluster.ports import reserve_ports
-from hubfleet.distribution.history import Branch, GetCommit
 from hubfleet.provisioning.admin import AdminDirectory
 from hubfleet.provisioning.credentials import CertificateAuthority
 from hubfleet.provisioning.peer_directory import PeerDirectory

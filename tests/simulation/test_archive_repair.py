@@ -4,7 +4,7 @@ from contextlib import contextmanager
 
 import pytest
 
-from hubfleet.distribution import archive_holders
+from hubfleet.archive import replicas as archive_holders
 from hubfleet.errors import PrunedError
 from hubfleet.ledger.roster import Settings
 from simulator import Simulation, store

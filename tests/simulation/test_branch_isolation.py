@@ -8,7 +8,7 @@ import pytest
 from hubfleet.aggregation.vector_store import Vector, VectorKind
 from hubfleet.errors import ConflictError, InvalidUpdateError
 from hubfleet.ledger.settled_lists import LIST_LENGTH
-from hubfleet.peer import rejoin
+from hubfleet.recovery import rejoin
 from hubfleet.transport.channel import RefusedError
 from simulator import store
 from tests.simulation.test_forks import (
@@ -227,7 +227,7 @@ def test_survivor_adopts_a_recovery_although_no_record_proves_its_migrated_round
     with open_simulation(*[1] * 7) as simulation:
         stale, via, _ = survivors = start_unproven_survivors(simulation, end_old_release)
 
-        with mock.patch("hubfleet.peer.recovery_status.check_migrated_survivors"):
+        with mock.patch("hubfleet.recovery.status.check_migrated_survivors"):
             recover_fleet(simulation, via)
 
         run_rounds(simulation, survivors, 2)

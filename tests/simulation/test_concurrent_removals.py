@@ -2,7 +2,7 @@
 
 import pytest
 
-from hubfleet.distribution import archive_space
+from hubfleet.archive import space as archive_space
 from hubfleet.errors import UnavailableError
 from hubfleet.ledger.roster import Settings
 from tests.simulation.test_absent_holders import submit_update

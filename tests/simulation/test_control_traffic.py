@@ -5,7 +5,7 @@ from collections import Counter
 import msgspec
 import pytest
 
-from hubfleet.distribution.import_policy import IMPORT_FAN_OUT
+from hubfleet.dissemination.import_policy import IMPORT_FAN_OUT
 from hubfleet.ledger.roster import Settings
 from hubfleet.overlay.gateways import GATEWAY_COUNT
 from hubfleet.overlay.links import REMOTE_DEGREE

@@ -3,10 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from hubfleet.integrity.checksum import Checksum
+from hubfleet.codec.checksum import Checksum
+from hubfleet.coordinator.round_content import RoundContent
 from hubfleet.ledger.record import ModelManifest
 from hubfleet.overlay.plan import Draft
-from hubfleet.peer.round_content import RoundContent
 from simulator import Simulation, create_sites
 from tests.simulation.fleets import create_config, run_to_round
 

@@ -1,7 +1,7 @@
 """Rounds that close before they are due must not postpone the next one by a period each (promise P5)."""
 
 from hubfleet.ledger.roster import Settings
-from hubfleet.peer.staging import Staging
+from hubfleet.membership.pending_change import Staging
 from tests.simulation.test_membership import run_fleet, submit_change
 
 

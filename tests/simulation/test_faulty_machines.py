@@ -9,8 +9,8 @@ import sys
 import numpy as np
 import pytest
 
+from hubfleet.codec import quantization
 from hubfleet.ledger.roster import Settings
-from hubfleet.model import quantization
 from hubfleet.model.files import decode_file
 from simulator import FleetConfig, Simulation, Site, create_sites
 from tests.simulation.fleets import create_config, find_host_with_role, predict_relay_ids, run_to_round

@@ -6,7 +6,7 @@ from unittest import mock
 
 import pytest
 
-from hubfleet.distribution import dissemination
+from hubfleet.dissemination import disseminator as dissemination
 from tests.simulation.test_membership import PERIODIC, run_fleet
 
 

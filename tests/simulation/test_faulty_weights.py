@@ -9,9 +9,9 @@ import pytest
 from hubfleet.aggregation import admission, manifest
 from hubfleet.aggregation.limits import Limits
 from hubfleet.aggregation.vector_store import Vector
-from hubfleet.integrity.checksum import combine_checksums
+from hubfleet.codec.checksum import combine_checksums
 from hubfleet.ledger.roster import Settings
-from hubfleet.peer.updates import Updates
+from hubfleet.updates.updates import Updates
 from simulator import Simulation, create_sites
 from tests.simulation.fleets import create_config, find_host_with_role, predict_relay_ids, run_to_round
 from tests.simulation.test_faulty_machines import list_accused

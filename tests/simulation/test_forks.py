@@ -10,14 +10,14 @@ from contextlib import contextmanager
 import msgspec
 import pytest
 
-from hubfleet.distribution import ledger_transfer
+from hubfleet.dissemination import ledger_transfer
 from hubfleet.errors import ConflictError, UnavailableError
 from hubfleet.ledger import ancestry
 from hubfleet.ledger.change import sign_change
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import EncodedRecord
 from hubfleet.ledger.roster import Settings
-from hubfleet.peer.recovery_status import install_recovery
+from hubfleet.recovery.status import install_recovery
 from simulator import Host, Simulation
 from simulator.keyring import sign_as_admin
 from tests.simulation.test_recovery import collect_status, freeze_survivors

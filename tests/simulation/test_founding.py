@@ -7,7 +7,7 @@ from hubfleet.consensus.state import STATE_PATH, State
 from hubfleet.errors import ConflictError
 from hubfleet.ledger.errors import InvalidSignatureError
 from hubfleet.ledger.roster import Settings
-from hubfleet.peer.founding import sign_start_order
+from hubfleet.membership.bootstrap import sign_start_order
 from hubfleet.storage.durable import decode_with_checksum, encode_with_checksum
 from simulator import Simulation, store
 from simulator.faults.founding import HOUR_SECONDS

@@ -5,9 +5,9 @@ from collections import Counter
 import msgspec
 import pytest
 
-from hubfleet.distribution import archive_space
+from hubfleet.archive import space as archive_space
 from hubfleet.ledger.roster import Settings
-from hubfleet.peer.member_drain import PrepareChange, Step
+from hubfleet.membership.member_drain import PrepareChange, Step
 from tests.simulation import test_concurrent_removals
 from tests.simulation.test_membership import commit_change, retire_hosts, run_fleet, submit_change
 from tests.simulation.test_working_space import set_free_rounds

@@ -6,10 +6,10 @@ import msgspec
 import pytest
 
 from hubfleet.aggregation.admission import BatchAdmission
+from hubfleet.coordinator.round import Round
 from hubfleet.errors import InvalidUpdateError, UnavailableError
 from hubfleet.ledger.record import parse_update_key
 from hubfleet.ledger.roster import Settings
-from hubfleet.peer.round import Round
 from simulator import Host, store
 from simulator.history import Submission
 from tests.simulation.test_membership import commit_change, retire_hosts, run_fleet, run_rounds

@@ -3,8 +3,8 @@
 import pytest
 
 from hubfleet.errors import ConflictError, UnavailableError
-from hubfleet.peer.recovery_status import install_recovery
 from hubfleet.provisioning.recovery import RecoveryDraft
+from hubfleet.recovery.status import install_recovery
 from simulator.keyring import sign_as_admin
 from simulator.recovery import create_freeze_order
 from tests.simulation.test_forks import (

@@ -5,9 +5,9 @@ import errno
 
 import pytest
 
-from hubfleet.distribution.archive_pruning import Pruner
-from hubfleet.distribution.archive_space import ArchiveSpace
-from hubfleet.distribution.history import History
+from hubfleet.archive.history import History
+from hubfleet.archive.pruning import Pruner
+from hubfleet.archive.space import ArchiveSpace
 from hubfleet.errors import PrunedError
 from hubfleet.ledger.roster import Settings
 from simulator import Violation

@@ -15,13 +15,13 @@ from hubfleet.aggregation.vector_store import VectorKind
 from hubfleet.consensus.messages import Votes
 from hubfleet.consensus.paxos import Vote
 from hubfleet.context import PeerContext
-from hubfleet.distribution import ledger_transfer
+from hubfleet.dissemination import ledger_transfer
 from hubfleet.ledger.change import Change, SignedChange, count_valid_rounds
 from hubfleet.ledger.record import Commit
 from hubfleet.ledger.roster import Settings
 from hubfleet.ledger.round_ranges import contains_round, parse_ranges
-from hubfleet.peer.member_drain import PreparationState, PrepareChange, Step
-from hubfleet.peer.staging import ProposeChange, Staging
+from hubfleet.membership.member_drain import PreparationState, PrepareChange, Step
+from hubfleet.membership.pending_change import ProposeChange, Staging
 from hubfleet.runtime.tasks import get_time
 from hubfleet.transport.channel import RefusedError
 from simulator import FleetConfig, Host, Simulation, Site, Violation, create_sites, store

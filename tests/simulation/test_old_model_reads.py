@@ -2,7 +2,7 @@
 
 import pytest
 
-from hubfleet.api.routes import MAX_CONCURRENT_FETCHES
+from hubfleet.api.routes.core import MAX_CONCURRENT_FETCHES
 from hubfleet.ledger.roster import Settings
 from simulator import Simulation, Site
 from simulator.large_fleet import scale_flow_control

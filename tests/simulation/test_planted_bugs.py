@@ -9,14 +9,14 @@ import pytest
 from hubfleet.aggregation import admission
 from hubfleet.consensus.state import DurableState
 from hubfleet.consensus.voter import Voter
-from hubfleet.distribution.round_store import RoundStore
+from hubfleet.coordinator.round import Round
+from hubfleet.coordinator.round_driver import RoundDriver
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Roster, Settings
 from hubfleet.ledger.settled import SettledKeys
 from hubfleet.model.layout import Layout
 from hubfleet.peer.peer import Peer
-from hubfleet.peer.round import Round
-from hubfleet.peer.round_driver import RoundDriver
+from hubfleet.store.round_store import RoundStore
 from simulator import FleetConfig, Simulation, Violation, create_sites
 from simulator.disk import VirtualDisk
 from simulator.filesystem import make_os_error
@@ -87,7 +87,7 @@ def plant_pruning_before_confirmation(monkeypatch):
 
     monkeypatch.setattr(Ledger, "build_record", count_every_round_as_archived)
     # The check of the holders before a deletion is a second confirmation.
-    monkeypatch.setattr("hubfleet.distribution.archive.Archive._must_check_holders", lambda *_: False)
+    monkeypatch.setattr("hubfleet.archive.archive.Archive._must_check_holders", lambda *_: False)
 
 
 def plant_doubled_coefficients(monkeypatch):

@@ -10,14 +10,14 @@ import pytest
 
 from hubfleet.aggregation import vector_store
 from hubfleet.aggregation.vector_store import VectorStore
+from hubfleet.archive.drain import ArchiveDrain, DrainReport
+from hubfleet.archive.space import ArchiveSpace
+from hubfleet.codec.checksum import Projector
 from hubfleet.consensus.catch_up import StartupCatchUp
-from hubfleet.distribution import latest_model
-from hubfleet.distribution.archive_drain import ArchiveDrain, DrainReport
-from hubfleet.distribution.archive_space import ArchiveSpace
-from hubfleet.integrity.checksum import Projector
-from hubfleet.integrity.faults import FaultTable
-from hubfleet.peer import member_drain
-from hubfleet.peer.member_drain import MemberDrain
+from hubfleet.dissemination import latest_model
+from hubfleet.fault_table import FaultTable
+from hubfleet.membership import member_drain
+from hubfleet.membership.member_drain import MemberDrain
 from hubfleet.peer.peer import Peer
 from hubfleet.storage import durable
 from simulator.disk import VirtualDisk

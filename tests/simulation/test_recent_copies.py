@@ -2,8 +2,8 @@
 
 import pytest
 
-from hubfleet.distribution.archive_holders import ArchiveHolders
-from hubfleet.distribution.placement import MIN_COPY_COUNT
+from hubfleet.archive.placement import MIN_COPY_COUNT
+from hubfleet.archive.replicas import ArchiveHolders
 from tests.simulation.test_archive_repair import run_fleet
 
 

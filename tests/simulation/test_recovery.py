@@ -13,8 +13,8 @@ import msgspec
 import pytest
 
 from hubfleet.errors import ConflictError
-from hubfleet.peer.recovery_status import collect_recovery_status, install_recovery
 from hubfleet.provisioning.recovery import RecoveryDraft
+from hubfleet.recovery.status import collect_recovery_status, install_recovery
 from simulator import Host, Simulation, store
 from simulator.keyring import sign_as_admin
 from simulator.membership import RosterVersion

@@ -5,8 +5,8 @@ import asyncio
 import pytest
 
 from hubfleet.errors import ConflictError
-from hubfleet.peer.recovery_status import install_recovery
 from hubfleet.provisioning.recovery import RecoveryDraft
+from hubfleet.recovery.status import install_recovery
 from simulator import store
 from simulator.keyring import sign_as_admin
 from tests.simulation.test_recovery import (

@@ -4,9 +4,9 @@ import pytest
 
 from hubfleet.api.recovery_client import RecoveryClient
 from hubfleet.ledger.roster import Settings
-from hubfleet.peer.recovery_status import collect_recovery_status
 from hubfleet.provisioning.recovery import RecoveryDraft
 from hubfleet.provisioning.validation import InventoryRow, compute_staleness_limit
+from hubfleet.recovery.status import collect_recovery_status
 from simulator import Simulation, store
 from simulator.recovery import create_freeze_order
 from tests.simulation.test_recovery import (
@@ -116,7 +116,7 @@ def test_old_round_with_one_intact_copy_is_not_listed_as_missing():
 
 
 def test_damaged_rounds_of_every_page_are_still_listed_after_the_freeze(monkeypatch):
-    monkeypatch.setattr("hubfleet.peer.recovery_verification.PAGE_SECONDS", 1e-6)
+    monkeypatch.setattr("hubfleet.recovery.verification.PAGE_SECONDS", 1e-6)
     with open_simulation(*[1] * 5) as simulation:
         via, _ = survivors = simulation.hosts[:2]
         commit_without(simulation, [], 8)

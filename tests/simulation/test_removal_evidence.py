@@ -2,7 +2,7 @@
 
 import pytest
 
-from hubfleet.distribution import placement
+from hubfleet.archive import placement
 from hubfleet.errors import UnavailableError
 from hubfleet.ledger.roster import Settings
 from simulator import store

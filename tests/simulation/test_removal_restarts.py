@@ -2,9 +2,9 @@
 
 import pytest
 
+from hubfleet.archive.drain import ListRounds
+from hubfleet.archive.space import WORKING_ROUND_COUNT
 from hubfleet.consensus.voter import Voter
-from hubfleet.distribution.archive_drain import ListRounds
-from hubfleet.distribution.archive_space import WORKING_ROUND_COUNT
 from hubfleet.ledger.roster import Settings
 from tests.simulation.test_membership import run_fleet, run_rounds, submit_change
 from tests.simulation.test_removal_checks import get_refusal

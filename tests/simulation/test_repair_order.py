@@ -1,6 +1,6 @@
 """The order in which wiped survivors of a recovery regain their archive copies."""
 
-from hubfleet.distribution.archive_copies import ArchiveCopies
+from hubfleet.archive.copies import ArchiveCopies
 from tests.simulation.test_recovery import open_simulation, recover_fleet
 from tests.simulation.test_recovery_survivors import commit_without, restart_survivors
 

@@ -4,7 +4,7 @@ import errno
 
 import pytest
 
-from hubfleet.distribution.archive_holders import CopyState, KeepRounds
+from hubfleet.archive.replicas import CopyState, KeepRounds
 from simulator import store
 from tests.simulation.test_recovery import open_simulation
 

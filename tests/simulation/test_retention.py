@@ -2,10 +2,10 @@
 
 import pytest
 
-from hubfleet.distribution import history
-from hubfleet.distribution.archive_holders import CopyState, KeepRounds
-from hubfleet.distribution.archive_progress import MAX_CONFIRMATION_LAG
-from hubfleet.distribution.archive_space import MIN_RESERVE_BYTES
+from hubfleet.archive import history
+from hubfleet.archive.progress import MAX_CONFIRMATION_LAG
+from hubfleet.archive.replicas import CopyState, KeepRounds
+from hubfleet.archive.space import MIN_RESERVE_BYTES
 from hubfleet.ledger.roster import Settings
 from simulator import FleetConfig, Simulation, Site, store
 from tests.simulation.test_scenarios import create_config, start_fleet

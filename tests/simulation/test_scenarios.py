@@ -4,7 +4,7 @@ import hashlib
 
 import pytest
 
-from hubfleet.distribution.archive_holders import compute_grace_period
+from hubfleet.archive.replicas import compute_grace_period
 from hubfleet.errors import UnavailableError
 from simulator import FleetConfig, Simulation, create_sites
 

@@ -4,8 +4,8 @@ from contextlib import contextmanager
 
 import pytest
 
-from hubfleet.distribution.ledger_transfer import LedgerTransfer
-from hubfleet.peer.branch_comparison import BranchComparison
+from hubfleet.dissemination.ledger_transfer import LedgerTransfer
+from hubfleet.recovery.branch_comparison import BranchComparison
 from simulator.faults.founding import HOUR_SECONDS
 from tests.simulation.test_forks import (
     list_hashes,

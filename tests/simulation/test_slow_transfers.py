@@ -6,7 +6,7 @@ from collections import Counter
 
 import pytest
 
-from hubfleet.distribution.ledger_transfer import LedgerTransfer
+from hubfleet.dissemination.ledger_transfer import LedgerTransfer
 from hubfleet.ledger.roster import Settings
 from simulator import Simulation, Site
 from simulator.checkers.p4_catch_up import CatchUpChecker

@@ -7,7 +7,7 @@ import pytest
 
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.aggregation.vector_store import UPDATE_DIRECTORY, VectorKind
-from hubfleet.distribution.archive_holders import CopyState
+from hubfleet.archive.replicas import CopyState
 from hubfleet.errors import ConflictError, UnavailableError
 from hubfleet.ledger.change import LEASE_TIMEOUT_FACTOR
 from hubfleet.ledger.roster import Settings

@@ -5,9 +5,9 @@ from operator import methodcaller
 
 import numpy as np
 
+from hubfleet.coordinator.round_content import RoundContent
 from hubfleet.ledger.roster import Settings
 from hubfleet.model.files import decode_file
-from hubfleet.peer.round_content import RoundContent
 from simulator import Simulation, Site
 from simulator.workload import Workload
 from tests.simulation.fleets import create_config, run_to_round

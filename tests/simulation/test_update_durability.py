@@ -198,7 +198,7 @@ def test_cut_off_site_replaces_a_damaged_copy(site_size, damaged_index, part):
 
 def test_slow_site_is_removed_while_a_full_archive_opens_no_round(monkeypatch):
     with run_fleet(5) as simulation:
-        monkeypatch.setattr("hubfleet.peer.round.is_archive_full", lambda *arguments: True)
+        monkeypatch.setattr("hubfleet.coordinator.round.is_archive_full", lambda *arguments: True)
         simulation.wait_for_round(2, simulation.hosts)
         simulation.run_for(15.0)
         leaving, staying = simulation.hosts[:5], simulation.hosts[5:]

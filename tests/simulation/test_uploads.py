@@ -8,9 +8,9 @@ import pytest
 from msgspec.structs import replace
 
 from hubfleet.aggregation.vector_store import VectorKind
+from hubfleet.coordinator.hub_assignment import HubAssignment
 from hubfleet.errors import InvalidUpdateError, UnavailableError
 from hubfleet.ledger.roster import Settings
-from hubfleet.peer.hub_assignment import HubAssignment
 from simulator import Simulation, Site
 from tests.simulation.fleets import create_config, find_host_with_role, run_to_round
 from tests.simulation.test_membership import commit_change

@@ -2,7 +2,7 @@
 
 import pytest
 
-from hubfleet.distribution import archive_space
+from hubfleet.archive import space as archive_space
 from hubfleet.ledger.roster import Settings
 from hubfleet.storage.spare_files import MIN_FREE_BYTES
 from simulator import FleetConfig, Simulation, create_sites

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from hubfleet.peer.views import IncludedUpdate, RoundView
+from hubfleet.views import IncludedUpdate, RoundView
 from testbed import watchers
 from testbed.client import CompatibleClient
 from testbed.history import Condition, FaultEvent, History, Sample, Submission, Usage

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from hubfleet.audit.checks import RoundClaim, Violation
 from hubfleet.ledger.roster import Settings
-from hubfleet.peer.views import IncludedUpdate, RejectedUpdate, RoundView, UpdateView
+from hubfleet.views import IncludedUpdate, RejectedUpdate, RoundView, UpdateView
 from promise_check.record import RECORD_NAME
 from testbed.connectivity import iterate_cuts
 from testbed.history import Condition, History, Sample, Submission

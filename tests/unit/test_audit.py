@@ -15,7 +15,7 @@ from hubfleet.audit.live import run_audit
 from hubfleet.errors import ApiConnectionError, HubfleetError, PrunedError, UnavailableError
 from hubfleet.ledger.change import CommittedChange, apply_changes, sign_change
 from hubfleet.ledger.roster import Member, Roster, Settings
-from hubfleet.peer.views import IncludedUpdate, RejectedUpdate, RoundView
+from hubfleet.views import IncludedUpdate, RejectedUpdate, RoundView
 
 MEMBERS = ["a", "b", "c", "d", "e", "f"]
 MAX_STALENESS = 3

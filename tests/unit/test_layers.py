@@ -17,10 +17,17 @@ LAYERS = (
     ("__init__",),
     ("api", "audit", "provisioning", "training"),
     ("peer",),
+    ("coordinator",),
+    ("membership",),
+    ("recovery",),
+    ("components",),
+    ("updates",),
+    ("aggregation", "consensus"),
     ("archive",),
-    ("overlay", "consensus", "aggregation", "distribution"),
-    ("context",),
-    ("integrity",),
+    ("dissemination",),
+    ("overlay", "store"),
+    ("context", "views"),
+    ("codec", "fault_table"),
     ("ledger", "model"),
     ("transport", "storage"),
     ("runtime", "errors"),
@@ -78,9 +85,13 @@ def test_component_imports_no_higher_layer(imports_by_component, component):
     assert list_violations(component, imports_by_component[component]) == []
 
 
-def test_consensus_uses_only_the_records_and_the_round_store_of_distribution(imports_by_component):
-    modules = {name.split(".")[2] for name in imports_by_component["consensus"] if ".distribution." in name}
-    assert modules <= {"records", "round_store"}
+def test_consensus_uses_only_the_records_and_the_round_store_of_the_data_path(imports_by_component):
+    modules = {
+        ".".join(name.split(".")[1:3])
+        for name in imports_by_component["consensus"]
+        if get_component(name) in ("archive", "dissemination", "store")
+    }
+    assert modules <= {"dissemination.records", "store.round_store"}
 
 
 def test_components_form_no_cycle(imports_by_component):
@@ -108,7 +119,7 @@ def test_development_packages_form_no_cycle():
         "from hubfleet.peer.peer import Peer",
         "from hubfleet import peer",
         "from hubfleet import Client",
-        "from ..peer import views",
+        "from ..peer import startup",
         "def load_peer():\n    import hubfleet.peer",
         "import simulator",
     ],

@@ -16,13 +16,13 @@ from hubfleet.cli.changes import commit_change
 from hubfleet.errors import ConfigurationError, UnavailableError
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Acknowledgement, Settings
-from hubfleet.peer.views import ChangeView
 from hubfleet.provisioning.admin import AdminDirectory
 from hubfleet.provisioning.enrolment import Enrolment
 from hubfleet.provisioning.fleet import build_roster, create_fleet
 from hubfleet.provisioning.peer_directory import PeerConfig, PeerDirectory
 from hubfleet.provisioning.roster_edit import RosterEdit
 from hubfleet.provisioning.validation import InventoryRow, validate_settings
+from hubfleet.views import ChangeView
 from tests.unit.core.builders import create_ledger
 from tests.unit.test_provisioning import MODEL
 

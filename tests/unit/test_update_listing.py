@@ -8,7 +8,7 @@ import pytest
 from hubfleet.cli import history
 from hubfleet.cli.history import _fetch_updates
 from hubfleet.errors import UnavailableError
-from hubfleet.peer.views import RejectedUpdate, RoundView
+from hubfleet.views import RejectedUpdate, RoundView
 
 
 class CommittingClient:

@@ -1,1 +1,1 @@
-"""The data path from a peer's update to the next model."""
+"""The weighted sums that turn updates into a round's delta, and their transfer to the hubs."""

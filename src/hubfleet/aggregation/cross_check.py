@@ -12,9 +12,9 @@ from typing import Annotated
 import msgspec
 
 from hubfleet.aggregation.admission import BatchAdmission
-from hubfleet.aggregation.content import Content, compute_content
 from hubfleet.aggregation.limits import MeasuredUpdate
 from hubfleet.aggregation.manifest import Manifest, Norms
+from hubfleet.aggregation.spec import Content, compute_content
 from hubfleet.aggregation.vector_store import Vector, VectorStore
 from hubfleet.context import PeerContext
 from hubfleet.ledger.record import Digest, Update

@@ -11,10 +11,10 @@ import numpy as np
 
 from hubfleet.aggregation.manifest import Manifest
 from hubfleet.aggregation.vector_store import Vector, VectorStore
+from hubfleet.codec.checksum import Checksum
+from hubfleet.codec.quantization import GROUP_LENGTH, MARGIN_BYTES, dequantize, quantize
 from hubfleet.context import PeerContext
-from hubfleet.integrity.checksum import Checksum
 from hubfleet.model.layout import Layout
-from hubfleet.model.quantization import GROUP_LENGTH, MARGIN_BYTES, dequantize, quantize
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.storage.durable import CorruptionError
 from hubfleet.transport.pacer import MAX_REQUEST_BYTES

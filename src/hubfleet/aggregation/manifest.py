@@ -12,7 +12,7 @@ from typing import Annotated, Self, TypeAlias
 import msgspec
 
 from hubfleet.aggregation.limits import MeasuredUpdate
-from hubfleet.integrity.checksum import Checksum, combine_checksums
+from hubfleet.codec.checksum import Checksum, combine_checksums
 from hubfleet.ledger.record import Batch, Update, UpdateKey
 from hubfleet.ledger.roster import PeerId
 from hubfleet.runtime.buffers import compute_digest, compute_message_digest

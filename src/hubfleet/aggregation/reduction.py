@@ -17,8 +17,8 @@ import msgspec
 
 from hubfleet.aggregation.manifest import Placement, list_placed_chunks
 from hubfleet.aggregation.vector_store import VectorKind, VectorStore, WrongSumError
+from hubfleet.codec.checksum import Checksum, combine_checksums
 from hubfleet.context import PeerContext
-from hubfleet.integrity.checksum import Checksum, combine_checksums
 from hubfleet.ledger.record import Adjustment, Batch, Digest, Rejection, RoundNumber
 from hubfleet.ledger.roster import PeerId
 from hubfleet.ledger.size_history import SizeHistory

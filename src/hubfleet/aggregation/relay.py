@@ -14,12 +14,12 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import TypeAlias
 
+from hubfleet.aggregation.batch_barrier import SiteWait
 from hubfleet.aggregation.batching import group_inputs
 from hubfleet.aggregation.cross_check import CrossChecker
-from hubfleet.aggregation.holder import HolderClient
 from hubfleet.aggregation.manifest import Manifest
+from hubfleet.aggregation.replica_client import HolderClient
 from hubfleet.aggregation.routes import Routes
-from hubfleet.aggregation.site_wait import SiteWait
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.aggregation.upload import Upload
 from hubfleet.aggregation.vector_store import Entry, Vector, VectorKind, VectorStore, WrongSumError

@@ -16,11 +16,11 @@ from hubfleet.aggregation.progress import RelayProgress
 from hubfleet.aggregation.site_tree import FAN_IN
 from hubfleet.aggregation.uplink_probe import UplinkProbe, compute_slow_upload_seconds
 from hubfleet.aggregation.vector_store import Entry, Vector, VectorKind, VectorStore
+from hubfleet.codec.quantization import dequantize
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, has_bit, make_bitmap
 from hubfleet.ledger.record import UpdateKey
 from hubfleet.model.layout import Layout
-from hubfleet.model.quantization import dequantize
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import ResultT, Signal, get_time, run_concurrently, run_until_first
 from hubfleet.transport.channel import Message, RefusedError

@@ -24,13 +24,12 @@ import msgspec
 
 from hubfleet.aggregation.manifest import Geometry, Manifest, compute_update_digest
 from hubfleet.aggregation.site_tree import FAN_IN
+from hubfleet.archive.space import check_voting_space
+from hubfleet.codec.checksum import Checksum, Projector
+from hubfleet.codec.recomputation import compute_verified_sum
 from hubfleet.context import PeerContext
-from hubfleet.distribution.archive_space import check_voting_space
-from hubfleet.distribution.round_store import compute_disk_timeout
 from hubfleet.errors import InvalidUpdateError
-from hubfleet.integrity.checksum import Checksum, Projector
-from hubfleet.integrity.faults import QUARANTINE_TIMEOUT_FACTOR
-from hubfleet.integrity.recomputation import compute_verified_sum
+from hubfleet.fault_table import QUARANTINE_TIMEOUT_FACTOR
 from hubfleet.ledger.record import UpdateKey, parse_update_key
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
 from hubfleet.model.layout import Coefficient, Layout
@@ -48,6 +47,7 @@ from hubfleet.storage.durable import (
     suppress_read_only,
 )
 from hubfleet.storage.spare_files import SpareFiles
+from hubfleet.store.round_store import compute_disk_timeout
 from hubfleet.transport.pacer import MAX_REQUEST_BYTES
 
 logger = logging.getLogger(__name__)

@@ -4,21 +4,21 @@ from collections.abc import Callable, Sequence
 
 import msgspec
 
-from hubfleet.api.client import REQUEST_TIMEOUT_SECONDS, ResultT
+from hubfleet.api.client.client import REQUEST_TIMEOUT_SECONDS, ResultT
+from hubfleet.api.client.probing_client import ProbingClient
 from hubfleet.api.formats import FORMATS, FORMATS_HEADER, check_formats
-from hubfleet.api.probing_client import ProbingClient
 from hubfleet.api.schema import ExpiredUpdateList, Restoration
-from hubfleet.archive.symbol_survey import SymbolMargin
+from hubfleet.archive.symbol_counter import SymbolMargin
 from hubfleet.errors import HubfleetError, UnavailableError
 from hubfleet.ledger.change import SignedChange
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.ledger import Ledger
-from hubfleet.peer.expiry_log import Expiry
-from hubfleet.peer.founding import StartOrder, StartResult, StartStatus
-from hubfleet.peer.recovery_plan import FreezeOrder
-from hubfleet.peer.recovery_status import Installation, RecoveryStatus
-from hubfleet.peer.views import ChangeView, RosterView
+from hubfleet.membership.bootstrap import StartOrder, StartResult, StartStatus
 from hubfleet.provisioning.renewal import Outcome, RenewCertificate
+from hubfleet.recovery.plan import FreezeOrder
+from hubfleet.recovery.status import Installation, RecoveryStatus
+from hubfleet.updates.expiry_log import Expiry
+from hubfleet.views import ChangeView, RosterView
 
 
 class AdminClient(ProbingClient):

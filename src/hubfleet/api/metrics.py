@@ -11,8 +11,8 @@ from prometheus_client.registry import Collector
 from hubfleet.aggregation.vector_store import VectorKind
 from hubfleet.api.monitoring.diagnosis import is_locked_out, list_absent_sites
 from hubfleet.peer.peer import Peer
-from hubfleet.peer.views import StatusView
 from hubfleet.runtime.tasks import get_time
+from hubfleet.views import StatusView
 
 _STATES = get_args(get_type_hints(StatusView)["state"])
 _ROLES = ("coordinator", "hub", "relay")

@@ -4,7 +4,7 @@ import asyncio
 import socket
 import struct
 
-from hubfleet.api.bodies import STALL_TIMEOUT_SECONDS
+from hubfleet.api.routes.bodies import STALL_TIMEOUT_SECONDS
 from hubfleet.runtime.tasks import get_time
 
 _CHECK_INTERVAL_SECONDS = 1.0

@@ -6,8 +6,8 @@ import msgspec
 
 from hubfleet.api.formats import FORMATS
 from hubfleet.errors import HubfleetError
-from hubfleet.peer.expiry_log import Expiry
-from hubfleet.peer.views import StatusView
+from hubfleet.updates.expiry_log import Expiry
+from hubfleet.views import StatusView
 
 MAX_WAIT_SECONDS = 60.0
 """The longest long poll of GET /v1/status."""

@@ -13,13 +13,13 @@ from typing import Any
 from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
-from hubfleet.api.bodies import create_json_response
 from hubfleet.api.monitoring.access import OVERVIEW_PATH, STATIC_PATHS, derive_dashboard_token
 from hubfleet.api.output_watchdog import OutputWatchdog
-from hubfleet.api.parameters import read_query
-from hubfleet.api.routes import LONG_POLL_PATH, PUBLIC_PATHS
+from hubfleet.api.routes.bodies import create_json_response
+from hubfleet.api.routes.core import LONG_POLL_PATH, PUBLIC_PATHS
+from hubfleet.api.routes.parameters import read_query
+from hubfleet.api.routes.slots import release_tracebacks
 from hubfleet.api.schema import ErrorBody, UnauthorizedError
-from hubfleet.api.slots import release_tracebacks
 from hubfleet.errors import HubfleetError
 from hubfleet.runtime.rate_limit import RateLimiter
 from hubfleet.runtime.tasks import get_time

@@ -1,1 +1,1 @@
-"""The erasure-code symbols of saved rounds, which outlive the loss of any minority of the peers (rule S9)."""
+"""The replicas and the erasure-code symbols of saved rounds (rule S9)."""

@@ -8,14 +8,14 @@ import logging
 from collections.abc import Collection
 from functools import partial
 
+from hubfleet.archive.archive import Archive
 from hubfleet.archive.erasure_code import BLOCK_COUNT, REQUIRED_SYMBOL_COUNT, decode_symbols
+from hubfleet.archive.history import History
+from hubfleet.archive.queue import Job, PacedQueue
+from hubfleet.archive.symbol_counter import SymbolSurvey
 from hubfleet.archive.symbol_store import SymbolFile, build_seed, decode_file
-from hubfleet.archive.symbol_survey import SymbolSurvey
 from hubfleet.archive.symbol_transfer import RestoreRound, SymbolTransfer
 from hubfleet.context import PeerContext
-from hubfleet.distribution.archive import Archive
-from hubfleet.distribution.archive_queue import Job, PacedQueue
-from hubfleet.distribution.history import History
 from hubfleet.errors import PrunedError, UnavailableError
 from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.record import Commit

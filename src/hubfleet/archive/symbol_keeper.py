@@ -9,17 +9,17 @@ import asyncio
 import logging
 import math
 
+from hubfleet.archive.archive import MAX_SCRUB_CYCLE_SECONDS, RECENT_ROUND_COUNT, Archive
+from hubfleet.archive.replicas import compute_grace_period
+from hubfleet.archive.space import compute_round_bytes
 from hubfleet.archive.symbol_quota import MIN_MEMBER_COUNT, compute_quota, compute_symbol_share, needs_refresh
 from hubfleet.archive.symbol_store import SymbolStore, decode_file
 from hubfleet.archive.symbol_transfer import SymbolTransfer
 from hubfleet.context import PeerContext
-from hubfleet.distribution.archive import MAX_SCRUB_CYCLE_SECONDS, RECENT_ROUND_COUNT, Archive
-from hubfleet.distribution.archive_holders import compute_grace_period
-from hubfleet.distribution.archive_space import compute_round_bytes
-from hubfleet.distribution.dissemination import ModelDisseminator
-from hubfleet.distribution.round_store import RoundStore
+from hubfleet.dissemination.disseminator import ModelDisseminator
 from hubfleet.errors import UnavailableError
 from hubfleet.runtime.tasks import Signal, get_time, run_concurrently
+from hubfleet.store.round_store import RoundStore
 
 logger = logging.getLogger(__name__)
 

@@ -6,8 +6,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from hubfleet.archive.erasure_code import BLOCK_COUNT, REQUIRED_SYMBOL_COUNT
-from hubfleet.distribution.archive_space import BLOCK_OVERHEAD_BYTES, FILES_PER_ROUND
-from hubfleet.distribution.placement import ARCHIVE_COPY_COUNT
+from hubfleet.archive.placement import ARCHIVE_COPY_COUNT
+from hubfleet.archive.space import BLOCK_OVERHEAD_BYTES, FILES_PER_ROUND
 from hubfleet.ledger.roster import compute_quorum_size
 
 MIN_MEMBER_COUNT = 2 * ARCHIVE_COPY_COUNT + 1

@@ -9,7 +9,6 @@ import msgspec
 
 from hubfleet.archive.erasure_code import encode_symbols
 from hubfleet.context import PeerContext
-from hubfleet.distribution.round_store import RoundStore
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.bitmap import encode_bitmap
 from hubfleet.ledger.record import Commit, Digest
@@ -21,6 +20,7 @@ from hubfleet.storage.durable import (
     encode_with_checksum,
     replace_file,
 )
+from hubfleet.store.round_store import RoundStore
 
 logger = logging.getLogger(__name__)
 

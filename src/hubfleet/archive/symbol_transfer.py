@@ -6,20 +6,20 @@ from typing import Annotated, TypeAlias
 import msgspec
 
 from hubfleet.archive.erasure_code import REQUIRED_SYMBOL_COUNT
+from hubfleet.archive.history import Branch, History
+from hubfleet.archive.placement import Placement
+from hubfleet.archive.queue import PAUSE_FACTOR
 from hubfleet.archive.symbol_store import SymbolStore, encode_file
 from hubfleet.context import PeerContext
-from hubfleet.distribution.archive_queue import PAUSE_FACTOR
-from hubfleet.distribution.dissemination import ModelDisseminator
-from hubfleet.distribution.download import MAX_CHUNK_SECONDS
-from hubfleet.distribution.history import Branch, History
-from hubfleet.distribution.placement import Placement
-from hubfleet.distribution.round_store import RoundStore
+from hubfleet.dissemination.disseminator import ModelDisseminator
+from hubfleet.dissemination.download import MAX_CHUNK_SECONDS
 from hubfleet.errors import UnavailableError
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.record import MAX_CHUNK_BYTES, Commit
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.lru_cache import LruCache
 from hubfleet.runtime.tasks import get_time
+from hubfleet.store.round_store import RoundStore
 from hubfleet.transport.channel import Message, RefusedError
 from hubfleet.transport.messenger import Reply
 

@@ -1,16 +1,16 @@
 """Constructs the components of one peer that store, count and decode symbols."""
 
+from hubfleet.archive.archive import Archive
+from hubfleet.archive.history import History
+from hubfleet.archive.placement import Placement
 from hubfleet.archive.restoration import RoundRestorer
+from hubfleet.archive.symbol_counter import SymbolSurvey
 from hubfleet.archive.symbol_keeper import SymbolKeeper
 from hubfleet.archive.symbol_store import SymbolStore
-from hubfleet.archive.symbol_survey import SymbolSurvey
 from hubfleet.archive.symbol_transfer import SymbolTransfer
 from hubfleet.context import PeerContext
-from hubfleet.distribution.archive import Archive
-from hubfleet.distribution.dissemination import ModelDisseminator
-from hubfleet.distribution.history import History
-from hubfleet.distribution.placement import Placement
-from hubfleet.distribution.round_store import RoundStore
+from hubfleet.dissemination.disseminator import ModelDisseminator
+from hubfleet.store.round_store import RoundStore
 
 
 class Symbols:

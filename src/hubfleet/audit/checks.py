@@ -8,7 +8,7 @@ from typing import Literal, TypeAlias
 
 import msgspec
 
-from hubfleet.peer.views import RoundView
+from hubfleet.views import RoundView
 
 MIN_COPY_COUNT = 3
 _PAGE_BIT_COUNT = 4096

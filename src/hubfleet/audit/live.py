@@ -8,7 +8,7 @@ from http import HTTPStatus
 import msgspec
 
 from hubfleet.api.admin_client import AdminClient
-from hubfleet.api.client import Client
+from hubfleet.api.client.client import Client
 from hubfleet.api.schema import UnauthorizedError
 from hubfleet.audit.checks import (
     LedgerChecker,
@@ -21,7 +21,7 @@ from hubfleet.errors import ApiConnectionError, HubfleetError, NotFoundError, Pr
 from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.change import RoundRange
 from hubfleet.ledger.ledger import Ledger
-from hubfleet.peer.views import ForkView, RoundView
+from hubfleet.views import ForkView, RoundView
 
 MAX_CONCURRENT_REQUESTS = 16
 MAX_VIOLATION_COUNT = 1000

@@ -9,8 +9,8 @@ import msgspec
 import typer
 
 from hubfleet.api.admin_client import AdminClient
-from hubfleet.api.client import REQUEST_TIMEOUT_SECONDS
-from hubfleet.api.probing_client import SILENCE_TIMEOUT_SECONDS
+from hubfleet.api.client.client import REQUEST_TIMEOUT_SECONDS
+from hubfleet.api.client.probing_client import SILENCE_TIMEOUT_SECONDS
 from hubfleet.audit.live import AuditReport, run_audit
 from hubfleet.audit.symbol_margins import audit_symbols
 from hubfleet.cli.common import PEER_DIRECTORY_VARIABLE

@@ -13,7 +13,7 @@ from hubfleet.errors import ConfigurationError, HubfleetError, UnavailableError
 from hubfleet.ledger.change import sign_change
 from hubfleet.ledger.errors import ChangeRefusedError
 from hubfleet.ledger.ledger import Ledger
-from hubfleet.peer.member_drain import DRAIN_STEP
+from hubfleet.membership.member_drain import DRAIN_STEP
 from hubfleet.provisioning.admin import AdminDirectory
 from hubfleet.provisioning.admin_record import AdminRecord, update_record
 from hubfleet.provisioning.peer_directory import PeerDirectory

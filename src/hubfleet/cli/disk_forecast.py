@@ -1,11 +1,11 @@
 """What `init` and `status` say about the growth of the archive."""
 
+from hubfleet.archive.placement import Placement
+from hubfleet.archive.space import BLOCK_OVERHEAD_BYTES, count_rounds_until_full
 from hubfleet.archive.symbol_quota import compute_symbol_share
-from hubfleet.distribution.archive_space import BLOCK_OVERHEAD_BYTES, count_rounds_until_full
-from hubfleet.distribution.placement import Placement
 from hubfleet.ledger.roster import Roster
-from hubfleet.peer.views import StatusView
 from hubfleet.storage.disk import UNKNOWN_FREE_BYTES
+from hubfleet.views import StatusView
 
 RECORD_BYTES_PER_UPDATE = 26
 TIME_UNITS = (("years", 365 * 86400), ("days", 86400), ("hours", 3600), ("minutes", 60))

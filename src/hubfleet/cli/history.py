@@ -12,8 +12,8 @@ import msgspec
 import typer
 
 from hubfleet.api.admin_client import AdminClient
-from hubfleet.api.client import Client
-from hubfleet.api.probing_client import ProbingClient
+from hubfleet.api.client.client import Client
+from hubfleet.api.client.probing_client import ProbingClient
 from hubfleet.cli.common import (
     JsonOption,
     PeerDirectoryOption,
@@ -31,9 +31,9 @@ from hubfleet.errors import (
     UnavailableError,
 )
 from hubfleet.ledger.record import parse_update_key
-from hubfleet.peer.views import IncludedUpdate, RoundView
 from hubfleet.provisioning.files import replace_path
 from hubfleet.runtime.text import format_list
+from hubfleet.views import IncludedUpdate, RoundView
 
 DEFAULT_ROUND_COUNT = 20
 ROUND_ATTRIBUTE = "user.hubfleet.round"

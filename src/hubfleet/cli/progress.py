@@ -11,8 +11,8 @@ from rich.progress import BarColumn, Progress, SpinnerColumn, TextColumn, TimeEl
 from hubfleet.api.monitoring.access import build_dashboard_url
 from hubfleet.cli.common import escape_text, format_metrics, print_diagnostic, print_json, print_table
 from hubfleet.cluster.local_fleet import LocalFleet
-from hubfleet.peer.views import RoundView
 from hubfleet.provisioning.peer_directory import PeerDirectory
+from hubfleet.views import RoundView
 
 _MAX_LISTED_HUBS = 4
 _MAX_DURATION_SAMPLES = 10_000

@@ -9,7 +9,7 @@ from typing import Annotated
 import typer
 
 from hubfleet.api.admin_client import AdminClient
-from hubfleet.api.parameters import MAX_ROUND_NUMBER
+from hubfleet.api.routes.parameters import MAX_ROUND_NUMBER
 from hubfleet.cli.changes import (
     SURVEY_TIMEOUT_SECONDS,
     AdminDirectoryOption,
@@ -25,16 +25,16 @@ from hubfleet.cli.common import (
     print_json,
     print_warning,
 )
-from hubfleet.distribution.round_store import ABANDONED_DIRECTORY
 from hubfleet.ledger.roster import Roster, compute_quorum_size
-from hubfleet.peer.recovery_plan import TIMELINE_ID_BYTES, ForkPlan
 from hubfleet.provisioning.admin import AdminDirectory
 from hubfleet.provisioning.admin_record import AdminRecord, read_record
 from hubfleet.provisioning.enrolment import Enrolment
 from hubfleet.provisioning.inventory import read_inventory
 from hubfleet.provisioning.recovery import RecoveryDraft
 from hubfleet.provisioning.validation import InventoryRow
+from hubfleet.recovery.plan import TIMELINE_ID_BYTES, ForkPlan
 from hubfleet.runtime.text import format_list
+from hubfleet.store.round_store import ABANDONED_DIRECTORY
 
 MAX_LISTED_COUNT = 20
 

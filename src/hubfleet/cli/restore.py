@@ -8,8 +8,8 @@ from typing import Annotated
 import typer
 
 from hubfleet.api.admin_client import AdminClient
+from hubfleet.archive.placement import MIN_COPY_COUNT
 from hubfleet.cli.common import JsonOption, PeerDirectoryOption, print_diagnostic, print_json
-from hubfleet.distribution.placement import MIN_COPY_COUNT
 from hubfleet.errors import ApiConnectionError, ConfigurationError, UnavailableError
 from hubfleet.ledger.round_ranges import build_ranges, format_ranges, parse_ranges
 

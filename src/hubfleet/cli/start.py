@@ -14,7 +14,7 @@ from hubfleet.cli.common import JsonOption, PeerDirectoryOption, escape_text, pr
 from hubfleet.errors import ConflictError
 from hubfleet.ledger.epoch import Epoch
 from hubfleet.ledger.ledger import Ledger
-from hubfleet.peer.founding import StartResult, sign_start_order
+from hubfleet.membership.bootstrap import StartResult, sign_start_order
 from hubfleet.provisioning.admin import AdminDirectory
 from hubfleet.provisioning.admin_record import AdminRecord, read_record
 from hubfleet.runtime.text import format_list

@@ -2,8 +2,8 @@
 
 from pathlib import Path
 
+from hubfleet.api.client.probing_client import ProbingClient
 from hubfleet.api.monitoring.access import build_dashboard_url
-from hubfleet.api.probing_client import ProbingClient
 from hubfleet.cli.common import JsonOption, PeerDirectoryOption, escape_text, print_json, print_table
 from hubfleet.cli.disk_forecast import describe_disk
 from hubfleet.provisioning.peer_directory import PeerDirectory

@@ -7,14 +7,14 @@ from typing import Protocol
 import aiohttp
 import msgspec
 
-from hubfleet.api.client import Client
+from hubfleet.api.client.client import Client
 from hubfleet.api.monitoring.diagnosis import is_locked_out
 from hubfleet.api.schema import Status
 from hubfleet.cluster.processes import ProcessGroup
 from hubfleet.errors import HubfleetError, NotFoundError, PrunedError, UnavailableError
-from hubfleet.peer.views import RoundView
 from hubfleet.provisioning.peer_directory import PeerDirectory
 from hubfleet.runtime.tasks import Signal, run_concurrently, run_until_first
+from hubfleet.views import RoundView
 
 _MAX_LONG_POLL_SECONDS = 20
 _IDLE_REQUESTS_PER_SECOND = 20

@@ -5,7 +5,7 @@ import math
 
 from msgspec.structs import replace
 
-from hubfleet.consensus.model_holder import ModelHolder
+from hubfleet.consensus.model_provider import ModelHolder
 from hubfleet.consensus.quorum_read import QuorumRead
 from hubfleet.consensus.quorum_read_tally import Answer, QuorumReadResult, StoreKind
 from hubfleet.consensus.registry import (

@@ -9,7 +9,7 @@ from hubfleet.consensus.broadcast_tree import BroadcastTree
 from hubfleet.consensus.messages import Flag, Heartbeat, HeartbeatResponse, Suspicion, Votes, select_flagged
 from hubfleet.consensus.paxos import Vote, VoteTally
 from hubfleet.context import PeerContext
-from hubfleet.distribution.records import RecordExchange
+from hubfleet.dissemination.records import RecordExchange
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
 from hubfleet.overlay.links import Links

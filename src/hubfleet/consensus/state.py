@@ -14,12 +14,6 @@ import msgspec
 from hubfleet.consensus.paxos import Acceptor
 from hubfleet.consensus.registry import Registry
 from hubfleet.context import PeerContext
-from hubfleet.distribution.round_store import (
-    ARCHIVE_DIRECTORY,
-    RECENT_DIRECTORY,
-    RoundStore,
-    compute_disk_timeout,
-)
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.change import CommittedChange, SignedChange, apply_legacy_changes
 from hubfleet.ledger.epoch import FIRST_EPOCH, Epoch
@@ -44,6 +38,12 @@ from hubfleet.storage.unique_file import (
     is_same_identity,
     read_unique_file,
     replace_unique_file,
+)
+from hubfleet.store.round_store import (
+    ARCHIVE_DIRECTORY,
+    RECENT_DIRECTORY,
+    RoundStore,
+    compute_disk_timeout,
 )
 
 logger = logging.getLogger(__name__)

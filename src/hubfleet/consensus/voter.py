@@ -7,14 +7,14 @@ from collections.abc import Callable, Mapping
 from hubfleet.consensus.catch_up import StartupCatchUp
 from hubfleet.consensus.follower import Follower
 from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag, Heartbeat, HeartbeatResponse, Notice
-from hubfleet.consensus.model_holder import ModelHolder
+from hubfleet.consensus.model_provider import ModelHolder
 from hubfleet.consensus.paxos import Acceptor, Vote
 from hubfleet.consensus.state import DurableState
 from hubfleet.context import PeerContext
-from hubfleet.distribution.records import RecordExchange
-from hubfleet.distribution.round_store import RECENT_DIRECTORY, RoundStore
+from hubfleet.dissemination.records import RecordExchange
 from hubfleet.ledger.record import EncodedRecord
 from hubfleet.runtime.tasks import Signal, get_time
+from hubfleet.store.round_store import RECENT_DIRECTORY, RoundStore
 
 
 def _get_urgent_fields(response: HeartbeatResponse) -> tuple[object, ...]:

@@ -1,7 +1,7 @@
 """For each owner, the highest base rounds below the staleness window whose keys are settled.
 
 A key below the window is open unless it is in its owner's list, or below a full list. So only the owner's own later
-updates close a key, and the owner refuses those that would: see peer/pending_keys.py and spec/keys.pml.
+updates close a key, and the owner refuses those that would: see updates/pending_keys.py and spec/keys.pml.
 """
 
 from collections.abc import Iterable, Mapping

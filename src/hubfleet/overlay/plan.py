@@ -6,7 +6,7 @@ from itertools import pairwise
 
 import msgspec
 
-from hubfleet.integrity.checksum import Checksum
+from hubfleet.codec.checksum import Checksum
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap
 from hubfleet.ledger.record import ModelManifest, RoundNumber
 from hubfleet.ledger.roster import PeerId

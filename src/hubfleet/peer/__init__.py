@@ -1,1 +1,1 @@
-"""The composition root of one peer, and its round driver."""
+"""One peer: its start-up, and its interface for the API, the trainer and the simulator."""

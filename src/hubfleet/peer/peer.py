@@ -11,27 +11,31 @@ import msgspec
 
 from hubfleet.aggregation.manifest import Metrics
 from hubfleet.aggregation.vector_store import VectorKind
+from hubfleet.components import PeerComponents
 from hubfleet.context import PeerContext
-from hubfleet.distribution.latest_model import publish_latest_model
+from hubfleet.coordinator.round_driver import RoundDriver
+from hubfleet.dissemination.latest_model import publish_latest_model
 from hubfleet.errors import InvalidUpdateError, NotFoundError, UnavailableError
 from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Commit, compute_weight, get_adjustment, parse_update_key
+from hubfleet.membership.bootstrap import Founding
+from hubfleet.membership.changes import Changes
 from hubfleet.model.layout import Layout
-from hubfleet.peer.branch_comparison import BranchComparison
-from hubfleet.peer.changes import Changes
-from hubfleet.peer.components import PeerComponents
-from hubfleet.peer.fork_monitor import ForkMonitor
-from hubfleet.peer.founding import Founding
 from hubfleet.peer.kind_check import KindCheck
-from hubfleet.peer.recovery_copies import RecoveryCopies
-from hubfleet.peer.recovery_participant import RecoveryParticipant
-from hubfleet.peer.recovery_plan import is_recovered
-from hubfleet.peer.round_driver import RoundDriver
 from hubfleet.peer.startup import open_store
-from hubfleet.peer.updates import Updates
-from hubfleet.peer.views import (
+from hubfleet.recovery.branch_comparison import BranchComparison
+from hubfleet.recovery.copies import RecoveryCopies
+from hubfleet.recovery.fork_monitor import ForkMonitor
+from hubfleet.recovery.participant import RecoveryParticipant
+from hubfleet.recovery.plan import is_recovered
+from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.tasks import Signal, get_time, run_until_first
+from hubfleet.storage.disk import Disk
+from hubfleet.transport.keyring import Keyring
+from hubfleet.transport.network import Network
+from hubfleet.views import (
     HubFrequency,
     IncludedUpdate,
     OverlayView,
@@ -41,11 +45,6 @@ from hubfleet.peer.views import (
     TrafficView,
     UpdateView,
 )
-from hubfleet.runtime.buffers import Buffer
-from hubfleet.runtime.tasks import Signal, get_time, run_until_first
-from hubfleet.storage.disk import Disk
-from hubfleet.transport.keyring import Keyring
-from hubfleet.transport.network import Network
 
 
 class Peer:
@@ -77,7 +76,6 @@ class Peer:
         self.recovery_participant = RecoveryParticipant(components, comparison, genesis, read_initial_model)
         self._fork_monitor = ForkMonitor(components, comparison, self.recovery_participant)
         self._recovery_copies = RecoveryCopies(components)
-        self._updates = Updates(components)
         self.founding = Founding(components)
         self.kind_check = KindCheck(context, components.links, self.layout)
         self.trainer_warning: str | None = None
@@ -396,7 +394,7 @@ class Peer:
             await context.ledger_changed.wait(context.heartbeat_interval)
         await self._check_base_round(base_round, max_lead=0)
         self._check_base_model(base_round, base_record_hash)
-        update_id = await self._updates.submit(base_round, sample_count, vector, metrics or {})
+        update_id = await self.components.updates.submit(base_round, sample_count, vector, metrics or {})
         for callback in self.acknowledgement_callbacks:
             callback(update_id, submit_time)
         return update_id
@@ -482,7 +480,7 @@ class Peer:
             raise NotFoundError("no update can have this id")
         if key and self._context.ledger.settled.is_open(key):
             await self._wait_for_voted_round()
-        view = await self._updates.get_state(update_id)
+        view = await self.components.updates.get_state(update_id)
         recoveries = self._context.ledger.recoveries.values()
         if view.round is not None and any(entry.round - view.round in (0, 1) for entry in recoveries):
             await self._recovery_copies.check_saved(await self.components.history.fetch_record(view.round))

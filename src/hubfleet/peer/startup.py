@@ -6,13 +6,13 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from hubfleet.aggregation.vector_store import UPDATE_DIRECTORY
-from hubfleet.distribution.latest_model import LATEST_MODEL_PATH
-from hubfleet.distribution.round_store import ABANDONED_DIRECTORY, RECENT_DIRECTORY
+from hubfleet.components import PeerComponents
+from hubfleet.dissemination.latest_model import LATEST_MODEL_PATH
 from hubfleet.ledger.genesis import UNUSED_MARKER
 from hubfleet.ledger.record import Commit
-from hubfleet.peer.components import PeerComponents
-from hubfleet.peer.rejoin import finish_abandonment
+from hubfleet.recovery.rejoin import finish_abandonment
 from hubfleet.storage.durable import STORE_VERSION, suppress_read_only
+from hubfleet.store.round_store import ABANDONED_DIRECTORY, RECENT_DIRECTORY
 
 logger = logging.getLogger(__name__)
 

@@ -14,18 +14,18 @@ from typing import Any, Protocol
 
 import uvloop
 
-from hubfleet.api.member_routes import MemberRoutes
 from hubfleet.api.metrics import PeerMetrics
 from hubfleet.api.monitoring.monitor import FleetMonitor
 from hubfleet.api.monitoring.routes import list_monitoring_routes
-from hubfleet.api.routes import Routes
+from hubfleet.api.routes.core import Routes
+from hubfleet.api.routes.members import MemberRoutes
 from hubfleet.api.server import serve_api
-from hubfleet.distribution.latest_model import LATEST_MODEL_PATH
+from hubfleet.dissemination.latest_model import LATEST_MODEL_PATH
 from hubfleet.errors import ConfigurationError
 from hubfleet.peer.peer import Peer
-from hubfleet.peer.rejoin import RestartRequiredError
 from hubfleet.provisioning.key_store import open_keyring
 from hubfleet.provisioning.peer_directory import PeerDirectory
+from hubfleet.recovery.rejoin import RestartRequiredError
 from hubfleet.runtime.shared_stderr import shared_stderr
 from hubfleet.runtime.tasks import run_concurrently
 from hubfleet.service.certificates import CertificateService

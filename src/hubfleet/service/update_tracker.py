@@ -8,9 +8,9 @@ from contextlib import suppress
 from hubfleet.api.metrics import PeerMetrics
 from hubfleet.errors import HubfleetError, PrunedError
 from hubfleet.ledger.record import parse_update_key
-from hubfleet.peer.expiry_log import LOSS_REASONS
 from hubfleet.peer.peer import Peer
 from hubfleet.runtime.tasks import get_time, run_concurrently
+from hubfleet.updates.expiry_log import LOSS_REASONS
 
 _ARRIVAL_HISTORY_LENGTH = 64
 _REJECTION_HISTORY_LENGTH = 1024

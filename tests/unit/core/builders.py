@@ -1,7 +1,7 @@
 """Small rosters, ledgers and manifests for the tests of the core."""
 
 from hubfleet.aggregation.manifest import Manifest
-from hubfleet.integrity.checksum import Checksum
+from hubfleet.codec.checksum import Checksum
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Commit, Update

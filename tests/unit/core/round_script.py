@@ -9,20 +9,20 @@ import numpy as np
 from hubfleet.aggregation.admission import Submit
 from hubfleet.aggregation.manifest import Geometry, encode_placement
 from hubfleet.aggregation.reduction import Shard
+from hubfleet.codec.checksum import Projector
 from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag, Heartbeat, HeartbeatResponse
-from hubfleet.integrity.checksum import Projector
+from hubfleet.coordinator.round import CheckContent, Outcome, RequestShard, Round
+from hubfleet.coordinator.round_timing import RoundTiming
 from hubfleet.ledger.bitmap import encode_bitmap, list_bits, make_bitmap
 from hubfleet.ledger.change import sign_change
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import EncodedRecord, ModelManifest
+from hubfleet.membership.pending_change import ProposeChange, Staging
 from hubfleet.model.files import encode_weights
 from hubfleet.model.header import extract_header
 from hubfleet.model.layout import Layout
 from hubfleet.overlay.plan import DraftProgress, DraftResult, split_into_shards
-from hubfleet.peer.round import CheckContent, Outcome, RequestShard, Round
-from hubfleet.peer.round_timing import RoundTiming
-from hubfleet.peer.staging import ProposeChange, Staging
 from hubfleet.runtime.buffers import compute_digest
 from tests.unit.core.builders import create_manifest, create_roster
 

@@ -6,7 +6,7 @@ from itertools import islice
 
 import pytest
 
-from hubfleet.distribution.placement import ARCHIVE_COPY_COUNT, Placement, assign_holders
+from hubfleet.archive.placement import ARCHIVE_COPY_COUNT, Placement, assign_holders
 from tests.unit.core.builders import create_roster
 from tests.unit.core.test_placement import change_roster, list_holder_sets
 

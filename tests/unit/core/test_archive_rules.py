@@ -2,9 +2,9 @@
 
 import pytest
 
-from hubfleet.distribution import archive_progress
-from hubfleet.distribution.archive_progress import MAX_CONFIRMATION_LAG, compute_progress, is_archived
-from hubfleet.distribution.archive_space import SpaceState, compute_reserve, compute_space_state
+from hubfleet.archive import progress as archive_progress
+from hubfleet.archive.progress import MAX_CONFIRMATION_LAG, compute_progress, is_archived
+from hubfleet.archive.space import SpaceState, compute_reserve, compute_space_state
 from hubfleet.ledger.record import Commit
 from tests.unit.core.builders import build_next_record, create_ledger, create_roster
 

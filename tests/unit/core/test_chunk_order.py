@@ -4,9 +4,9 @@ import random
 from types import SimpleNamespace
 from unittest.mock import Mock
 
-from hubfleet.distribution import download
-from hubfleet.distribution.model_buffer import ModelBuffer
-from hubfleet.distribution.target import Target
+from hubfleet.dissemination import download
+from hubfleet.dissemination.model_buffer import ModelBuffer
+from hubfleet.dissemination.target import Target
 from hubfleet.ledger.record import ModelManifest
 from hubfleet.runtime.buffers import compute_digest
 from tests.unit.core.builders import create_roster

@@ -1,4 +1,4 @@
-from hubfleet.distribution.duplicates import ChunkRequest, DuplicatePolicy
+from hubfleet.dissemination.duplicates import ChunkRequest, DuplicatePolicy
 
 
 def create_policy(has_link_failed=False):

@@ -11,7 +11,7 @@ import pytest
 from hubfleet.aggregation.manifest import Geometry
 from hubfleet.aggregation.reduction import ReduceShard, ShardReducer
 from hubfleet.aggregation.vector_store import VectorStore
-from hubfleet.integrity.checksum import Checksum, Projector
+from hubfleet.codec.checksum import Checksum, Projector
 from hubfleet.model.files import encode_weights
 from hubfleet.model.header import extract_header
 from hubfleet.model.layout import Layout

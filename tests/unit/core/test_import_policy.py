@@ -4,14 +4,14 @@ from collections import Counter
 
 import msgspec
 
-from hubfleet.distribution.import_policy import (
+from hubfleet.dissemination.import_policy import (
     IMPORT_FAN_OUT,
     MAX_IMPORT_FAN_OUT,
     ImportPolicy,
     find_upstream,
     get_site_rank,
 )
-from hubfleet.distribution.target import Target
+from hubfleet.dissemination.target import Target
 from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.ranking import shuffle_peers
 from tests.unit.core.builders import build_next_record, create_ledger, create_roster

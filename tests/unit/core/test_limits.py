@@ -12,7 +12,7 @@ import pytest
 from hubfleet.aggregation.admission import BatchAdmission, compute_weighting
 from hubfleet.aggregation.batching import group_inputs
 from hubfleet.aggregation.manifest import MAX_METRIC_COUNT, Manifest, merge_metrics
-from hubfleet.integrity.checksum import Checksum
+from hubfleet.codec.checksum import Checksum
 from hubfleet.ledger.bitmap import decode_bitmap, list_bits
 from hubfleet.ledger.record import Commit, EncodedRecord, Update
 from hubfleet.ledger.size_history import LegacyScale, decode_table, encode_table

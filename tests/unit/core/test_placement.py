@@ -4,7 +4,7 @@ import msgspec
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hubfleet.distribution.placement import ARCHIVE_COPY_COUNT, MAX_ENTRY_COUNT, Placement
+from hubfleet.archive.placement import ARCHIVE_COPY_COUNT, MAX_ENTRY_COUNT, Placement
 from hubfleet.ledger.change import Change, CommittedChange, SignedChange, apply_changes
 from hubfleet.ledger.ranking import mix_seed, shuffle_peers
 from hubfleet.ledger.roster import Member

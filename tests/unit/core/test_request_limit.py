@@ -6,10 +6,10 @@ from unittest.mock import Mock
 
 import pytest
 
-from hubfleet.distribution.download import Download
-from hubfleet.distribution.duplicates import DuplicatePolicy
-from hubfleet.distribution.model_buffer import ModelBuffer
-from hubfleet.distribution.target import Target
+from hubfleet.dissemination.download import Download
+from hubfleet.dissemination.duplicates import DuplicatePolicy
+from hubfleet.dissemination.model_buffer import ModelBuffer
+from hubfleet.dissemination.target import Target
 from hubfleet.ledger.record import ModelManifest
 from hubfleet.runtime.buffers import compute_digest
 from hubfleet.transport.pacer import Pacer

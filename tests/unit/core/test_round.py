@@ -4,12 +4,12 @@ import pytest
 
 from hubfleet.consensus.messages import Flag
 from hubfleet.consensus.paxos import Vote
+from hubfleet.coordinator.round import STALL_TIMEOUT_FACTOR, Outcome, Phase
+from hubfleet.coordinator.round_timing import COMMIT_RESERVE_SECONDS, DEGRADED_BYTES_PER_SECOND
 from hubfleet.ledger.bitmap import decode_bitmap, list_bits
 from hubfleet.ledger.record import Rejection
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS, Settings
 from hubfleet.overlay.plan import DraftProgress
-from hubfleet.peer.round import STALL_TIMEOUT_FACTOR, Outcome, Phase
-from hubfleet.peer.round_timing import COMMIT_RESERVE_SECONDS, DEGRADED_BYTES_PER_SECOND
 from hubfleet.transport.channel import RefusedError
 from tests.unit.core.builders import commit_round, create_update
 from tests.unit.core.round_script import (

@@ -3,8 +3,8 @@
 import pytest
 
 from hubfleet.consensus.messages import Flag
+from hubfleet.coordinator.round import MAX_SELECTIVE_BALLOT_NUMBER, Phase
 from hubfleet.ledger.bitmap import decode_bitmap, list_bits
-from hubfleet.peer.round import MAX_SELECTIVE_BALLOT_NUMBER, Phase
 from tests.unit.core.round_script import PEERS, RESULT, USUAL_FLAGS, RoundScript, create_ledger
 from tests.unit.core.test_round import BACKUP_SECONDS, QUORUM, list_excluded_peers
 

@@ -6,8 +6,8 @@ import pytest
 
 from hubfleet.consensus.follower import Follower
 from hubfleet.consensus.messages import Flag
+from hubfleet.coordinator.round import Phase
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
-from hubfleet.peer.round import Phase
 from tests.unit.core.builders import commit_round
 from tests.unit.core.round_script import PEERS, RESULT, USUAL_FLAGS, RoundScript, create_ledger
 

@@ -2,8 +2,8 @@
 
 import pytest
 
+from hubfleet.coordinator.round import Phase
 from hubfleet.ledger.record import Commit
-from hubfleet.peer.round import Phase
 from tests.unit.core.builders import commit_round, create_manifest
 from tests.unit.core.round_script import PEERS, RESULT, RoundScript, create_ledger
 

@@ -1,6 +1,6 @@
 """The close time of a coordinator that knows neither the previous commit nor an earlier plan."""
 
-from hubfleet.peer.round import Phase
+from hubfleet.coordinator.round import Phase
 from tests.unit.core.builders import commit_round
 from tests.unit.core.round_script import PEERS, RoundScript, create_ledger
 

@@ -3,7 +3,7 @@
 import pytest
 
 from hubfleet.errors import InvalidUpdateError
-from hubfleet.peer.updates import _check_numbers
+from hubfleet.updates.updates import _check_numbers
 
 
 def test_refusal_of_a_long_metric_name_names_it():

@@ -12,7 +12,7 @@ from hubfleet.ledger.change import sign_change
 from hubfleet.ledger.record import Batch, Commit, EncodedRecord, ModelManifest, Record, Update
 from hubfleet.ledger.roster import Roster, Settings
 from hubfleet.ledger.settled import SettledKeys
-from hubfleet.peer.update_outcomes import UpdateOutcomes, build_key_index
+from hubfleet.updates.outcomes import UpdateOutcomes, build_key_index
 from tests.unit.core.builders import (
     build_next_record,
     create_ledger,

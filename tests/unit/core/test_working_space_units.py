@@ -5,7 +5,7 @@ import os
 import numpy as np
 import pytest
 
-from hubfleet.distribution.archive_space import compute_usable_bytes, count_rounds_until_full
+from hubfleet.archive.space import compute_usable_bytes, count_rounds_until_full
 from hubfleet.storage.local_disk import LocalDisk
 from tests.unit.core.builders import create_roster
 

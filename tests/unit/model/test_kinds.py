@@ -7,13 +7,13 @@ import ml_dtypes
 import numpy as np
 import pytest
 
+from hubfleet.codec.quantization import dequantize, quantize
+from hubfleet.codec.recomputation import is_correct_model
 from hubfleet.errors import ConfigurationError, InvalidUpdateError
-from hubfleet.integrity.recomputation import is_correct_model
 from hubfleet.model.files import decode_file, encode_weights
 from hubfleet.model.header import extract_header
 from hubfleet.model.kinds import TensorKinds, describe_contradiction, read_declaration, resolve_kinds
 from hubfleet.model.layout import Layout
-from hubfleet.model.quantization import dequantize, quantize
 from hubfleet.model.ties import View
 
 ZEROS = np.zeros(8, np.float32)

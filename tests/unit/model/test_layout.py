@@ -263,7 +263,7 @@ def test_delta_file_becomes_the_vector_in_place_if_it_lines_up(dtypes):
 
 def test_ml_dtypes_is_loaded_only_for_a_bfloat16_model():
     code = (
-        "import sys, hubfleet.peer.peer, hubfleet.api.client, hubfleet.model.files as files\n"
+        "import sys, hubfleet.peer.peer, hubfleet.api.client.client, hubfleet.model.files as files\n"
         "files.validate_model(sys.stdin.buffer.read()); print('ml_dtypes' in sys.modules)"
     )
     for dtype, expected in (("f4", b"False\n"), (BFLOAT16, b"True\n")):

@@ -4,9 +4,9 @@ import ml_dtypes
 import numpy as np
 import pytest
 
-from hubfleet.integrity.checksum import WEIGHT_PERIOD
+from hubfleet.codec.checksum import WEIGHT_PERIOD
 from hubfleet.model.files import encode_weights
-from tests.unit.model.test_checksum import assert_rebuild_is_deterministic, create_projector
+from tests.unit.codec.test_checksum import assert_rebuild_is_deterministic, create_projector
 
 
 @pytest.mark.parametrize("dtype", [np.float16, np.float32, np.float64])

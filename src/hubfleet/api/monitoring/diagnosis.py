@@ -10,16 +10,16 @@ import msgspec
 from hubfleet.api.monitoring.fleet_status import FleetStatus
 from hubfleet.api.monitoring.views import Health, Level, Phase
 from hubfleet.api.schema import Status
+from hubfleet.archive.space import is_archive_full
 from hubfleet.consensus.messages import Condition, Heartbeat
-from hubfleet.distribution.archive_space import is_archive_full
 from hubfleet.ledger.bitmap import decode_bitmap, list_bits
 from hubfleet.ledger.genesis import FOUNDING_WINDOW_HOURS
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS, Roster
-from hubfleet.peer.views import StatusView
 from hubfleet.provisioning.validation import CATCH_UP_SECONDS
 from hubfleet.runtime.text import format_list
 from hubfleet.transport.network import WIRE_VERSION
+from hubfleet.views import StatusView
 
 CONDITION_LABELS = {
     Condition.FENCED: "fenced",

@@ -13,11 +13,11 @@ from typing import NoReturn
 
 from hubfleet.api.monitoring.round_log import RoundLog
 from hubfleet.consensus.messages import Condition, Notice
+from hubfleet.coordinator.coordinator import Coordinator
+from hubfleet.coordinator.round import Phase
 from hubfleet.ledger.bitmap import encode_bitmap, has_bit, list_bits, make_bitmap
 from hubfleet.ledger.record import RoundNumber
-from hubfleet.peer.coordinator import Coordinator
 from hubfleet.peer.peer import Peer
-from hubfleet.peer.round import Phase
 from hubfleet.provisioning.validation import CATCH_UP_SECONDS
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import get_time, run_until_first

@@ -5,10 +5,10 @@ import math
 from collections.abc import Iterator
 
 from hubfleet.api.monitoring.views import RoundSummary
+from hubfleet.components import PeerComponents
 from hubfleet.errors import HubfleetError
 from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.record import EncodedRecord, Rejection
-from hubfleet.peer.components import PeerComponents
 from hubfleet.runtime.tasks import get_time
 
 RECENT_ROUND_COUNT = 48

@@ -5,9 +5,9 @@ from importlib.resources import files
 
 from aiohttp import web
 
-from hubfleet.api.bodies import create_json_response
 from hubfleet.api.monitoring.access import ASSET_PATH, OVERVIEW_PATH, PAGE_PATH, REDIRECTS
 from hubfleet.api.monitoring.monitor import FleetMonitor
+from hubfleet.api.routes.bodies import create_json_response
 from hubfleet.errors import NotFoundError
 
 _CONTENT_TYPES = {

@@ -1,0 +1,189 @@
+"""Keeps a whole vector on one other peer, for as long as that peer moves it towards the hubs."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Sequence
+from typing import NoReturn
+
+from hubfleet.aggregation.progress import StallMonitor
+from hubfleet.aggregation.routes import Routes
+from hubfleet.aggregation.transfer import Transfers
+from hubfleet.aggregation.vector_store import Entry, Vector, VectorKind
+from hubfleet.context import PeerContext
+from hubfleet.ledger.record import UpdateKey
+from hubfleet.ledger.roster import PeerId
+from hubfleet.overlay.plan import CurrentPlan
+from hubfleet.runtime.tasks import get_time, run_until_first
+from hubfleet.transport.channel import Message
+from hubfleet.transport.pacer import Pacer
+from hubfleet.transport.progress import Progress
+
+logger = logging.getLogger(__name__)
+
+
+class GetReplicaState(Message, frozen=True):
+    update_id: str
+
+
+class ReplicaState(Message, frozen=True):
+    is_open: bool
+    """The update can still be included, according to the ledger of the answering peer."""
+    has_copy: bool = False
+    other_holder: PeerId | None = None
+    """The peer that the answering peer last knew to have another copy."""
+    has_data: bool = False
+    """Without has_copy: the answering peer has an unreadable or partial copy, or a sum that contains the update."""
+
+
+class HolderClient:
+    def __init__(
+        self, context: PeerContext, current_plan: CurrentPlan, routes: Routes, transfers: Transfers
+    ) -> None:
+        self._context = context
+        self._current_plan = current_plan
+        self._routes = routes
+        self._transfers = transfers
+
+    async def keep_vector(
+        self,
+        vector: Vector,
+        kind: VectorKind,
+        holders: Sequence[int],
+        on_delivered: Callable[[int], None],
+        may_forward: bool = False,
+    ) -> list[UpdateKey]:
+        """Copy vector to the first of holders, and repeat the offer every heartbeat. on_delivered receives the holder.
+
+        Return the keys that the holder declines, or none if it fails or stalls.
+        """
+        context, base_round, progress = self._context, vector.manifest.base_round, self._transfers.progress
+        holder, backups, monitor = holders[0], holders[1:], None
+        while True:
+            start_time = get_time()
+            if kind == VectorKind.BATCH and self._routes.has_timed_out(holder):
+                return []  # Another vector of this peer has left holder, which is as slow for this one.
+            try:
+                copy = self.copy_vector(vector, kind, [holder, *backups], may_forward)
+                if monitor:
+                    copy = run_until_first(copy, self._check_rounds(monitor, holder))
+                elif kind == VectorKind.BATCH and not backups:
+                    copy = run_until_first(copy, self._check_timeouts(holder))
+                holder, conflicts = await copy
+                if conflicts:
+                    return conflicts
+                if monitor:
+                    monitor.check_rounds(holder, get_time() - start_time)
+                backups, monitor = (), monitor or StallMonitor(context, self._current_plan)
+                if (
+                    monitor.check_progress(progress.holder_counts[base_round][holder])
+                    and kind == VectorKind.BATCH
+                ):
+                    progress.note_progress(base_round)
+            except OSError as error:
+                logger.debug(
+                    "peer %d does not hold update %s: %s", holder, vector.manifest.updates[0].id, error
+                )
+                self._routes.suspect(holder, error, start_time)
+                return []
+            on_delivered(holder)
+            await asyncio.sleep(context.heartbeat_interval)
+
+    async def _check_rounds(self, monitor: StallMonitor, holder: int) -> NoReturn:
+        """Run beside a repeated offer, which a congested holder can delay for many rounds."""
+        start_time = get_time()
+        while True:
+            await asyncio.sleep(self._context.heartbeat_interval)
+            monitor.check_rounds(holder, get_time() - start_time)
+
+    async def _check_timeouts(self, holder: int) -> NoReturn:
+        """Run beside the first copy of a batch that has no backup. A relay's further batches wait for that copy."""
+        while not self._routes.has_timed_out(holder):
+            await asyncio.sleep(self._context.heartbeat_interval)
+        raise TimeoutError("another vector of this peer has left the holder")
+
+    async def copy_vector(
+        self, vector: Vector, kind: VectorKind, holders: Sequence[int], may_forward: bool = False
+    ) -> tuple[int, list[UpdateKey]]:
+        """Return the holder that has vector, or that declines the returned keys. Raises the OSError of the first.
+
+        If the first of holders is slow, a copy to the next starts beside it. That shows whose link is slow.
+        may_forward lets the copy to a single holder pass through other peers.
+        """
+        context, transfers = self._context, self._transfers
+        holder, *others = dict.fromkeys(holders)
+        progress, link = self._create_progress(), context.transfer_engine.get_uplink(holder)
+        if not others:
+            return holder, await transfers.push_vector(vector, holder, kind, progress, link, may_forward)
+        expected_seconds = transfers.get_stated_seconds(holder)
+
+        async def copy_to_first() -> tuple[int, list[UpdateKey]] | None:
+            return holder, await transfers.push_vector(vector, holder, kind, progress, link)
+
+        def needs_backup() -> bool:
+            """Behind this peer's older vectors, any holder is slower than a backup that bypasses their queue."""
+            return progress.needs_backup(get_time(), expected_seconds, 2 * expected_seconds) and (
+                context.is_in_site(holder)
+                or transfers.uplink_probe.has_spare_capacity([holder])
+                or not transfers.upload_count
+            )
+
+        async def copy_to_backup() -> tuple[int, list[UpdateKey]] | None:
+            """Return None once the backup is projected to finish first."""
+            while not needs_backup():
+                await asyncio.sleep(context.heartbeat_interval / 4)
+            # The requests to holder fill the window of link.
+            backup, backup_link = self._create_progress(), Pacer(model_size=transfers.geometry.vector_size)
+            try:
+                async with asyncio.timeout(context.settings.request_timeout):
+                    return others[0], await transfers.push_vector(
+                        vector, others[0], kind, backup, backup_link
+                    )
+            except TimeoutError:
+                if (
+                    backup.estimate_remaining_seconds(get_time())
+                    < progress.estimate_remaining_seconds(get_time()) / 2
+                ):
+                    return None
+            except OSError as error:
+                logger.debug("peer %d is no backup: %s", others[0], error)
+            while True:  # The first copy goes on alone. The probes show whether this peer is fit for a hub.
+                if not context.is_in_site(holder):
+                    transfers.uplink_probe.has_spare_capacity([holder])
+                await asyncio.sleep(context.heartbeat_interval)
+
+        start_time = get_time()
+        result = await run_until_first(copy_to_first(), copy_to_backup())
+        if result is None or result[0] != holder:
+            self._routes.suspect(holder, TimeoutError(), start_time)
+        return result or await self.copy_vector(vector, kind, others)
+
+    async def probe_peer(self, entry: Entry, peer_id: int) -> bool:
+        """Return whether peer_id answers a query about the update in entry, and suspect it if not."""
+        request, start_time = GetReplicaState(entry.manifest.updates[0].id), get_time()
+        try:
+            await self._context.messenger.call(peer_id, request, ReplicaState)
+        except OSError as error:
+            self._routes.suspect(peer_id, error, start_time)
+            return False
+        return True
+
+    async def prefer_partial_holder(self, entry: Entry, holders: list[int]) -> list[int]:
+        """Return holders behind the peer that has most of an interrupted copy, or [] while this peer's link is down.
+
+        A copy that restarts elsewhere after each outage may never finish. The peer must take a block to be kept.
+        """
+        if not (holders and (partial_copies := self._transfers.partial_copies.get(entry))):
+            return holders
+        holder = max(partial_copies, key=partial_copies.__getitem__)
+        has_link = await self.probe_peer(entry, holders[0])
+        if await self.probe_peer(entry, holder):
+            holders = [holder, *holders]
+        elif not has_link:
+            return []
+        partial_copies.pop(holder, None)
+        return holders
+
+    def _create_progress(self) -> Progress:
+        return Progress(
+            len(self._transfers.geometry.chunks), get_time(), self._context.settings.progress_window
+        )

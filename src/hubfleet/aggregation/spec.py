@@ -1,0 +1,47 @@
+"""Everything that follows from the batches of a closed round. No I/O.
+
+A second peer repeats this computation and compares the bits (see cross_check.py). It must therefore use only
+correctly rounded operations: no pow or log, and math.fsum instead of sum, which differs between Python versions.
+"""
+
+import msgspec
+
+from hubfleet.aggregation.admission import BatchAdmission, compute_weighting
+from hubfleet.aggregation.limits import Limits
+from hubfleet.aggregation.reduction import Members
+from hubfleet.codec.checksum import Checksum, Projector, combine_checksums
+from hubfleet.ledger.ledger import Ledger
+
+
+class Content(msgspec.Struct, frozen=True, array_like=True):
+    members: Members
+    terms: tuple[tuple[tuple[float, float], bytes], ...]
+    """The coefficients and the id of each included batch, in summation order."""
+    checksum: Checksum | None
+    """Of the delta. None if terms is empty."""
+
+
+def compute_content(
+    ledger: Ledger, projector: Projector, admission: BatchAdmission, limits: Limits, plan_id: int
+) -> Content:
+    """Call it after admission.return_mixed_batches(limits)."""
+    included, rejections = admission.apply_limits(limits)
+    included.sort(key=lambda item: item.id)  # The same members give the same delta.
+    weighting = compute_weighting(limits, included, ledger)
+    members = Members(
+        plan_id,
+        tuple(item.id for item in admission.accepted),
+        tuple(item.batch for item in included),
+        tuple(rejections),
+        weighting.metrics,
+        tuple(weighting.adjustments),
+        limits.build_history(),
+    )
+    terms = list(zip(weighting.coefficients, included, strict=True))
+    checksum = None
+    if terms:  # The partial sums of the groups add up to two levels of rounding.
+        total = combine_checksums(
+            [(projector.expand_coefficient(*pair), item.get_checksum()) for pair, item in terms]
+        )
+        checksum = Checksum(total.data, total.level_count + 2)
+    return Content(members, tuple((pair, item.id) for pair, item in terms), checksum)

@@ -1,0 +1,210 @@
+"""The handlers of the HTTP API. docs/http-api.md describes each route."""
+
+import asyncio
+from contextlib import suppress
+
+from aiohttp import web
+from aiohttp.http import HttpProcessingError
+from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_latest
+
+from hubfleet.api.routes.bodies import STALL_TIMEOUT_SECONDS, create_json_response
+from hubfleet.api.routes.parameters import (
+    MAX_ROUND_NUMBER,
+    parse_integer,
+    parse_metrics,
+    parse_record_hash,
+    parse_wait_seconds,
+    read_query,
+)
+from hubfleet.api.routes.slots import RequestSlots, Slot, release_tracebacks
+from hubfleet.api.schema import (
+    RECORD_HASH_HEADER,
+    Acknowledgement,
+    BadRequestError,
+    BodyTooLargeError,
+    HeldUpdateList,
+    HolderList,
+    Restoration,
+    Status,
+)
+from hubfleet.errors import InvalidUpdateError, NotFoundError, UnavailableError
+from hubfleet.ledger.record import MAX_SAMPLE_COUNT
+from hubfleet.model.recycling import allocate_small_pages
+from hubfleet.peer.peer import Peer
+
+LONG_POLL_PATH = "/v1/status"
+PUBLIC_PATHS = frozenset({"/v1/status", "/metrics"})
+MAX_CONCURRENT_BODIES = 4
+"""Of updates being received, and separately of this peer's own models being sent."""
+MAX_CONCURRENT_FETCHES = 2
+"""Of models from other peers. More would only queue on a slow link, and with 1 a slow holder would block all."""
+MAX_CONCURRENT_VERIFICATIONS = 2
+"""Of searches for holders, each of which has five peers hash a model."""
+MAX_CONCURRENT_QUERIES = 16
+"""Of requests for a record, and separately for the state of an update. Both may ask other peers."""
+_PREFIX_BYTES = 64 * 2**10
+"""An upload takes a slot only once this much of its body has arrived."""
+_WRITE_CHUNK_BYTES = 2**20
+
+
+class Routes:
+    def __init__(
+        self,
+        peer: Peer,
+        registry: CollectorRegistry,
+        max_transfer_count: int = MAX_CONCURRENT_BODIES,
+    ) -> None:
+        """max_transfer_count is the number of model-sized transfers of each kind that fit in memory."""
+        self._peer = peer
+        self._registry = registry
+        self._upload_slots = RequestSlots(min(MAX_CONCURRENT_BODIES, max_transfer_count))
+        self._download_slots = RequestSlots(min(MAX_CONCURRENT_BODIES, max_transfer_count))
+        self._fetch_slots = RequestSlots(min(MAX_CONCURRENT_FETCHES, max_transfer_count))
+        self._verification_slots = RequestSlots(MAX_CONCURRENT_VERIFICATIONS)
+        self._record_slots = RequestSlots(MAX_CONCURRENT_QUERIES)
+        self._state_slots = RequestSlots(MAX_CONCURRENT_QUERIES)
+        # Twice the valid size, so that float64 sent for float32 gets the error that names the tensor.
+        self._max_body_bytes = 2 * (peer.layout.vector_size + len(peer.layout.header)) + 2**20
+
+    def list_definitions(self) -> list[web.RouteDef]:
+        return [
+            web.get("/v1/status", self.get_status),
+            web.get("/v1/overlay", self.get_overlay),
+            web.get("/v1/rounds/{round}", self.get_round),
+            web.get("/v1/rounds/{round}/model", self.get_model, allow_head=False),
+            web.get("/v1/rounds/{round}/holders", self.get_holders),
+            web.get("/v1/rounds/{round}/symbols", self.get_symbols),
+            web.post("/v1/rounds/{round}/restore", self.restore_round),
+            web.post("/v1/updates", self.submit_update),
+            web.post("/v1/skips", self.skip_round),
+            web.get("/v1/updates", self.list_held_updates),
+            web.get("/v1/updates/{update_id}", self.get_update),
+            web.get("/metrics", self.get_metrics),
+        ]
+
+    async def get_status(self, request: web.Request) -> web.Response:
+        query = read_query(request, ("min_round", "wait"))
+        if query:
+            min_round = parse_integer(
+                "min_round", query.get("min_round", "0"), 0, MAX_ROUND_NUMBER, BadRequestError
+            )
+            with suppress(TimeoutError):
+                async with asyncio.timeout(parse_wait_seconds(query.get("wait", "30"))):
+                    await self._peer.wait_for_round(min_round)
+        write_error = self._peer.components.context.write_failures.get_error()
+        return create_json_response(
+            Status.from_view(self._peer.get_status(), self._peer.trainer_error, write_error)
+        )
+
+    async def get_overlay(self, request: web.Request) -> web.Response:
+        return create_json_response(self._peer.get_overlay())
+
+    async def get_round(self, request: web.Request) -> web.Response:
+        async with self._record_slots.acquire(request):
+            return create_json_response(await self._peer.get_round(_parse_round(request)))
+
+    async def get_holders(self, request: web.Request) -> web.Response:
+        async with self._verification_slots.acquire(request):
+            return create_json_response(HolderList(await self._peer.get_holders(_parse_round(request))))
+
+    async def get_symbols(self, request: web.Request) -> web.Response:
+        async with self._verification_slots.acquire(request):
+            await self._peer.check_committed(round_number := _parse_round(request))
+            return create_json_response(
+                await self._peer.components.symbols.survey.measure_margin(round_number)
+            )
+
+    async def restore_round(self, request: web.Request) -> web.Response:
+        async with self._fetch_slots.acquire(request):
+            await self._peer.check_committed(round_number := _parse_round(request))
+            is_restored = await self._peer.components.symbols.restorer.restore_round(round_number)
+            return create_json_response(Restoration(is_restored))
+
+    async def get_model(self, request: web.Request) -> web.StreamResponse:
+        round_number = _parse_round(request)
+        slots = self._download_slots if self._peer.has_model(round_number) else self._fetch_slots
+        async with slots.acquire(request) as slot:
+            model = memoryview(await self._peer.get_model(round_number))
+            response = web.StreamResponse(headers={"Content-Type": "application/octet-stream"})
+            response.content_length = len(model)
+            if record_hash := self._peer.find_record_hash(round_number):
+                response.headers[RECORD_HASH_HEADER] = record_hash.hex()
+            try:
+                await response.prepare(request)
+                for start in range(0, len(model), _WRITE_CHUNK_BYTES):
+                    await slot.wait_for_client(response.write(model[start : start + _WRITE_CHUNK_BYTES]))
+            except (UnavailableError, ConnectionError) as error:
+                release_tracebacks(error)
+                if request.transport is not None:
+                    request.transport.abort()
+            return response
+
+    async def submit_update(self, request: web.Request) -> web.Response:
+        query = read_query(request, ("base_round", "sample_count", "metrics", "base_record_hash"))
+        base_round = _parse_base_round(query)
+        sample_count = parse_integer(
+            "sample_count", query.get("sample_count"), 1, MAX_SAMPLE_COUNT, InvalidUpdateError
+        )
+        metrics = parse_metrics(query["metrics"]) if "metrics" in query else None
+        base_hash = parse_record_hash(query["base_record_hash"]) if "base_record_hash" in query else None
+        self._check_body_size(request.content_length or 0)
+        prefix = bytearray()
+        while len(prefix) < _PREFIX_BYTES and (chunk := await _read_chunk(request, Slot())):
+            prefix += chunk
+        async with self._upload_slots.acquire(request) as slot:
+            vector = await asyncio.to_thread(
+                self._peer.layout.decode_delta_file,
+                await self._read_body(request, slot, bytes(prefix)),
+                may_overwrite=True,
+            )
+            update_id = await self._peer.submit_update(base_round, sample_count, vector, metrics, base_hash)
+        return create_json_response(Acknowledgement(update_id), status=202)
+
+    async def skip_round(self, request: web.Request) -> web.Response:
+        await self._peer.submit_skip(_parse_base_round(read_query(request, ("base_round",))))
+        return web.Response(status=204)
+
+    async def list_held_updates(self, request: web.Request) -> web.Response:
+        return create_json_response(HeldUpdateList(await self._peer.list_held_updates()))
+
+    async def get_update(self, request: web.Request) -> web.Response:
+        async with self._state_slots.acquire(request):
+            return create_json_response(await self._peer.get_update(request.match_info["update_id"]))
+
+    async def get_metrics(self, request: web.Request) -> web.Response:
+        return web.Response(
+            body=generate_latest(self._registry), headers={"Content-Type": CONTENT_TYPE_LATEST}
+        )
+
+    def _check_body_size(self, size: int) -> None:
+        if size > self._max_body_bytes:
+            raise BodyTooLargeError(
+                f"the body exceeds {self._max_body_bytes} bytes, the limit for this model"
+            )
+
+    async def _read_body(self, request: web.Request, slot: Slot, prefix: bytes) -> memoryview:
+        """Read the rest of a body with or without Content-Length, up to the size limit."""
+        body = memoryview(allocate_small_pages(request.content_length or self._max_body_bytes))
+        chunk, size = prefix, 0
+        while chunk:
+            self._check_body_size(size + len(chunk))
+            body[size : size + len(chunk)] = chunk
+            size += len(chunk)
+            chunk = await _read_chunk(request, slot)
+        return body[:size]
+
+
+async def _read_chunk(request: web.Request, slot: Slot) -> bytes:
+    try:
+        return await slot.wait_for_client(request.content.readany(), STALL_TIMEOUT_SECONDS)
+    except (ConnectionError, web.RequestPayloadError, HttpProcessingError):
+        size = request.content.total_bytes
+        raise BadRequestError(f"the body is truncated or malformed after {size} bytes") from None
+
+
+def _parse_base_round(query: dict[str, str]) -> int:
+    return parse_integer("base_round", query.get("base_round"), 0, MAX_ROUND_NUMBER, InvalidUpdateError)
+
+
+def _parse_round(request: web.Request) -> int:
+    return parse_integer("round", request.match_info["round"], 0, MAX_ROUND_NUMBER, NotFoundError)

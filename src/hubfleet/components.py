@@ -1,0 +1,177 @@
+"""Constructs the components of one peer and connects them."""
+
+from hubfleet.aggregation.batch_barrier import SiteWait
+from hubfleet.aggregation.cross_check import CrossChecker
+from hubfleet.aggregation.reduction import ShardReducer
+from hubfleet.aggregation.relay import Relay
+from hubfleet.aggregation.replica_client import HolderClient
+from hubfleet.aggregation.routes import Routes
+from hubfleet.aggregation.transfer import Transfers
+from hubfleet.aggregation.vector_store import VectorStore
+from hubfleet.archive.archive import Archive
+from hubfleet.archive.history import History
+from hubfleet.archive.placement import Placement
+from hubfleet.archive.symbols import Symbols
+from hubfleet.consensus.catch_up import StartupCatchUp
+from hubfleet.consensus.follower import Follower
+from hubfleet.consensus.state import DurableState
+from hubfleet.consensus.voter import Voter
+from hubfleet.context import PeerContext
+from hubfleet.dissemination.disseminator import ModelDisseminator
+from hubfleet.dissemination.records import RecordExchange
+from hubfleet.model.layout import Layout
+from hubfleet.overlay.elevator import Elevator
+from hubfleet.overlay.heartbeat_backoff import HeartbeatBackoff
+from hubfleet.overlay.links import Links
+from hubfleet.overlay.plan import CurrentPlan
+from hubfleet.store.round_store import RoundStore
+from hubfleet.updates.drain import UpdateDrain
+from hubfleet.updates.expiry_log import ExpiryLog
+from hubfleet.updates.outcomes import UpdateOutcomes
+from hubfleet.updates.pending_keys import PendingKeys
+from hubfleet.updates.replica_locator import ReplicaLocator
+from hubfleet.updates.replica_repair import ReplicaRepair
+from hubfleet.updates.replicator import UpdateReplicator
+from hubfleet.updates.updates import Updates
+
+
+class PeerComponents:
+    def __init__(self, context: PeerContext, layout: Layout, fleet_id: bytes) -> None:
+        self.context = context
+        self.layout = layout
+        self.store = store = RoundStore(context, lambda error: state.report_error(error))
+        self.state = state = DurableState(context, store, fleet_id)
+        store.get_held_round = lambda: state.held_round
+        self.links = links = Links(context, self._has_quorum_contact)
+        HeartbeatBackoff(context, links)
+        self.current_plan = current_plan = CurrentPlan()
+
+        self.vector_store = vector_store = VectorStore(
+            context, layout, current_plan, state.report_error, state.request_save
+        )
+        self.routes = routes = Routes(context, links, current_plan)
+        transfers = Transfers(
+            context,
+            vector_store,
+            layout,
+            lambda: state.storage_error is None,
+            state.changed,
+            lambda: state.fence is not None,
+        )
+        holder_client = HolderClient(context, current_plan, routes, transfers)
+        self.replicator = UpdateReplicator(
+            context, current_plan, routes, vector_store, transfers, holder_client
+        )
+        self.site_wait = SiteWait(context, current_plan, routes, transfers)
+        self.cross_checker = CrossChecker(context, vector_store)
+        self.relay = Relay(
+            context,
+            current_plan,
+            routes,
+            vector_store,
+            transfers,
+            holder_client,
+            self.site_wait,
+            self.cross_checker,
+        )
+
+        # A commit is announced first, so that neighbours have it before anything about the next round.
+        self.records = records = RecordExchange(context, links, store, lambda: state.fence is not None)
+        self.elevator = elevator = Elevator(
+            context,
+            links,
+            can_lead=self._can_lead,
+            has_slow_uplink=transfers.has_slow_uplink,
+        )
+        self.disseminator = disseminator = ModelDisseminator(
+            context,
+            links,
+            current_plan,
+            store,
+            vector_store.projector,
+            state.report_error,
+            elevator.get_ineligible_neighbours,
+            lambda round_number, hints: self.history.fetch_record(round_number, hints),
+        )
+        ShardReducer(context, vector_store, disseminator.server.publish_shard)
+        placement = Placement(context.roster)
+        context.roster_changed.subscribe(lambda: placement.set_roster(context.roster))
+        self.history: History = History(context, links, store, disseminator, placement)
+        self.archive = archive = Archive(
+            context,
+            links,
+            store,
+            disseminator,
+            self.history,
+            placement,
+            layout.vector_size,
+            lambda: self.follower.quorum_time,
+            lambda: state.space_error_count,
+            self.is_coordinator_idle,
+            lambda round_number: self.symbols.keeper.is_pending(round_number),
+            lambda: self.symbols.keeper.get_share(),
+        )
+        self.symbols: Symbols = Symbols(context, store, disseminator, self.history, placement, archive)
+
+        follower = Follower(context, links, records)
+        self.follower: Follower = follower
+        self.catch_up = catch_up = StartupCatchUp(context, links, state, disseminator)
+        self.voter = Voter(
+            context,
+            follower,
+            state,
+            catch_up,
+            records,
+            store,
+            disseminator,
+            is_disk_full=archive.is_too_full_for_round,
+            list_archived_rounds=lambda: tuple(archive.confirmed_rounds),
+            lacks_vector_space=vector_store.lacks_space,
+            list_pending_rounds=lambda: [entry.manifest.base_round for entry in self.replicator.list_own()],
+            is_uploading=lambda: transfers.upload_count > 0,
+            slow_holders=transfers.slow_holders,
+            has_slow_uplink=transfers.has_measured_slow_uplink,
+        )
+
+        self.locator = locator = ReplicaLocator(context, routes, vector_store, self.history)
+        self.replica_repair = ReplicaRepair(context, routes, vector_store, holder_client, locator)
+        self.drain = UpdateDrain(
+            context,
+            vector_store,
+            self.history,
+            locator,
+            self.replica_repair,
+            self.current_plan,
+            follower.has_quorum_contact,
+        )
+        self.pending_keys = PendingKeys(
+            context, vector_store, self.replicator, locator, follower, state, catch_up.quorum_read
+        )
+        self.outcomes = outcomes = UpdateOutcomes(context, store, self.history, self._has_quorum_contact)
+        self.expiry_log = ExpiryLog(context, vector_store, self.history, outcomes)
+        self.updates = Updates(
+            context, layout, vector_store, self.replicator, locator, outcomes, self.drain, self.pending_keys
+        )
+
+        archive.confirmed_changed.subscribe(self.voter.report_changes)
+
+        # Circular dependencies: each callee is constructed after its caller.
+        routes.get_ineligible_neighbours = elevator.get_ineligible_neighbours
+        transfers.wait_for_download = disseminator.wait_for_download
+        transfers.takes_updates = lambda: catch_up.has_joined
+        transfers.is_leaving = lambda: self.drain.is_leaving
+        transfers.is_drained = lambda: self.drain.is_active
+        links.throttle.is_lagging = lambda: disseminator.is_lagging
+
+    def _has_quorum_contact(self) -> bool:
+        return self.follower.is_connected() or self.catch_up.is_quorum_read_recent()
+
+    def is_coordinator_idle(self) -> bool:
+        """Return whether a quorum has promised without reporting a vote, and no round has opened."""
+        heartbeat = self.follower.live_heartbeat
+        return bool(heartbeat and heartbeat.has_quorum and not (heartbeat.plan_id or heartbeat.is_closed))
+
+    def _can_lead(self) -> bool:
+        """A peer that is several rounds behind needs its link for the catch-up."""
+        is_behind = self.disseminator.held_round < self.context.ledger.round - 1
+        return not (self.state.fence or self.state.storage_error or self.context.is_suspended or is_behind)

@@ -1,0 +1,275 @@
+"""Runs the state machine of one ballot: passes it the messages and the time, and carries out its actions."""
+
+import asyncio
+import contextlib
+import logging
+import math
+
+import msgspec
+
+from hubfleet.aggregation.admission import Submit
+from hubfleet.aggregation.authorship import verify_signatures
+from hubfleet.aggregation.reduction import GetMembers, Members, Shard
+from hubfleet.aggregation.transfer import GetIntakeRate
+from hubfleet.components import PeerComponents
+from hubfleet.consensus.messages import Condition, Heartbeat, HeartbeatResponse, Notice
+from hubfleet.consensus.paxos import Ballot
+from hubfleet.coordinator.round import CheckContent, Outcome, Phase, RequestShard, Round
+from hubfleet.coordinator.round_content import RoundContent
+from hubfleet.coordinator.round_timing import RoundTiming
+from hubfleet.ledger.bitmap import encode_bitmap, has_bit, list_bits
+from hubfleet.ledger.record import EncodedRecord, Update, UpdateKey
+from hubfleet.membership.pending_change import ProposeChange, Staging
+from hubfleet.overlay.links import SEARCH_HEARTBEATS
+from hubfleet.overlay.plan import Draft
+from hubfleet.runtime.buffers import compute_message_digest
+from hubfleet.runtime.tasks import Signal, get_time
+from hubfleet.transport.channel import RefusedError
+from hubfleet.transport.exit_probe import is_refusing_connections
+
+logger = logging.getLogger(__name__)
+
+RETRY_HEARTBEATS = 0.25
+
+
+class Coordinator:
+    def __init__(
+        self, components: PeerComponents, ballot: Ballot, previous: Heartbeat | None, may_raise_ballot: bool
+    ) -> None:
+        """previous is the last heartbeat of an earlier ballot of this round."""
+        self.notice_times: dict[Notice, float] = {}
+        """When each notice was last reported."""
+        self.changed = Signal()
+        self._components = components
+        self._context = context = components.context
+        self._ledger = context.ledger
+        self._ballot = ballot
+        self._previous = previous
+        self._is_running = True
+        self._loss_report_time = get_time() + context.settings.failure_timeout
+        self._shard_requests: list[asyncio.Task[None]] = []
+        self._verification_lock = asyncio.Lock()
+        follower, vector_store = components.follower, components.vector_store
+        open_time = math.inf if follower.open_time is None else follower.open_time
+        timing = RoundTiming(
+            context.ledger,
+            context.settings,
+            vector_store.geometry.vector_size,
+            open_time,
+            follower.commit_time,
+            follower.dissemination_seconds,
+            follower.spare_deferral_count,
+        )
+        self.round = Round(
+            ballot,
+            previous,
+            timing,
+            vector_store.geometry,
+            vector_store.projector,
+            self._extend_hubs,
+            context.rng,
+            follower.timeout,
+            may_raise_ballot,
+            get_time(),
+        )
+
+    def _extend_hubs(self, hubs: list[int], candidates: int) -> list[int]:
+        """The election's own entries come first, since other peers may be unreachable or slow."""
+        elevator, roster = self._components.elevator, self._ledger.roster
+        election, unpenalized = elevator.current, candidates & ~elevator.get_penalized_peers()
+        candidates = roster.bitmap & (
+            unpenalized if 2 * unpenalized.bit_count() > candidates.bit_count() else candidates
+        )
+        elected = [
+            item
+            for item in election.list_candidates()
+            if has_bit(candidates, item) and item in roster.well_connected
+        ]
+        hubs = election.extend_hubs(hubs, elected)
+        return hubs if len(hubs) >= roster.hub_count else election.extend_hubs(hubs, list_bits(candidates))
+
+    async def run(self) -> Outcome:
+        components, context, follower = self._components, self._context, self._components.follower
+        for hub in self.round.assignment.hubs if self._previous else ():
+            if hub != context.peer_id:
+                context.tasks.spawn(self._probe_hub(hub))
+        monitors = [context.tasks.spawn(self._monitor_hubs())]
+        if self._previous and self._previous.draft:
+            monitors.append(context.tasks.spawn(self._fetch_members(self._previous.draft)))
+        try:
+            while context.ledger is self._ledger:
+                for action in self.round.advance(get_time(), components.catch_up.is_voter):
+                    match action:
+                        case CheckContent():
+                            self._cancel_shard_requests()
+                            self._shard_requests.append(
+                                context.tasks.spawn(self._check_content(action.content))
+                            )
+                        case RequestShard():
+                            self._shard_requests.append(context.tasks.spawn(self._request_shard(action)))
+                        case EncodedRecord():
+                            components.records.add_candidate(action)
+                        case Heartbeat():
+                            follower.send_heartbeat(
+                                msgspec.structs.replace(
+                                    action,
+                                    has_expired_update=self._has_expired_update(),
+                                    lost_peers=self._report_lost_peers(action),
+                                )
+                            )
+                        case Outcome():
+                            return action
+                if self.round.phase != Phase.REDUCE:
+                    self._cancel_shard_requests()
+                await self.changed.wait(self.round.get_wake_time(get_time()) - get_time())
+                if follower.heartbeat and follower.heartbeat.ballot != self._ballot:
+                    break
+            return Outcome.ENDED
+        finally:
+            self._cancel_shard_requests()
+            for task in monitors:
+                task.cancel()
+            self._is_running = False
+            self.changed.notify()
+
+    def _report_lost_peers(self, heartbeat: Heartbeat) -> bytes | None:
+        """Return Heartbeat.lost_peers. The bitmap has 500 bytes for 4,000 peers, so most heartbeats omit it."""
+        now = get_time()
+        if now < self._loss_report_time or not heartbeat.has_quorum:
+            return None
+        self._loss_report_time = now + SEARCH_HEARTBEATS * self._context.heartbeat_interval
+        return encode_bitmap(self._ledger.record.live_peers & ~self.round.liveness.get_live_peers(now))
+
+    def _has_expired_update(self) -> bool:
+        return any(condition == Condition.EXPIRED_UPDATE for _, condition, _ in self.notice_times)
+
+    def _cancel_shard_requests(self) -> None:
+        while self._shard_requests:
+            self._shard_requests.pop().cancel()
+
+    async def _probe_hub(self, hub: int) -> None:
+        """What ended the previous coordinator may have ended hub too."""
+        if await is_refusing_connections(self._context.messenger, hub):
+            self.round.assignment.unreachable_peers |= 1 << hub
+
+    async def _query_hub(self, hub: int, plan_id: int) -> Members | None:
+        try:
+            members: Members | None
+            members, _ = await self._context.messenger.call(hub, GetMembers(plan_id), Members | None)  # type: ignore[arg-type]
+        except OSError:
+            return None
+        self.round.liveness.add_live_peer(hub, get_time())
+        return members
+
+    async def _monitor_hubs(self) -> None:
+        """A response passes through several peers, any of which may stall. So a late hub is asked directly."""
+        interval, liveness = self._context.heartbeat_interval, self.round.liveness
+        while True:
+            await asyncio.sleep(interval / 2)
+            recent_peers = liveness.get_live_peers(get_time(), max_age=1.5 * interval)
+            for hub in self.round.assignment.hubs:
+                if not has_bit(recent_peers, hub):
+                    self._context.tasks.spawn(self._query_hub(hub, 0))
+            for hub in self.round.assignment.list_reported_hubs():
+                self._context.tasks.spawn(self._query_intake_rate(hub))
+
+    async def _query_intake_rate(self, hub: int) -> None:
+        """A hub that cannot answer counts as receiving nothing."""
+        rate = 0.0
+        with contextlib.suppress(OSError):
+            rate, _ = await self._context.messenger.call(hub, GetIntakeRate(), float, may_forward=True)
+        self.round.assignment.add_intake_rate(hub, rate)
+        self.changed.notify()
+
+    async def _fetch_members(self, draft: Draft) -> None:
+        """The hubs' uplinks may be full of that draft, so one timeout does not show that it is lost."""
+        while self.round.phase <= Phase.COLLECT:
+            for hub in sorted(draft.shards, key=lambda item: item != self._context.peer_id):
+                members = await self._query_hub(hub, draft.plan_id)
+                if members and compute_message_digest(members) == draft.members_digest:
+                    self.round.on_earlier_draft(draft, members, get_time())
+                    self.changed.notify()
+                    return
+            await asyncio.sleep(self._context.heartbeat_interval)
+
+    async def _check_content(self, content: RoundContent) -> None:
+        def list_peers() -> list[int]:
+            """The hubs go first, since they have the manifests."""
+            live_peers = self.round.liveness.get_live_peers(get_time())
+            peer_ids = (*self.round.assignment.hubs, *self._context.site_peer_ids, *list_bits(live_peers))
+            return [peer_id for peer_id in peer_ids if has_bit(live_peers, peer_id)]
+
+        is_correct = await self._components.cross_checker.check_round(
+            content.check_request, content.inputs, content.content, list_peers
+        )
+        self.round.on_content_checked(content, is_correct, get_time())
+        self.changed.notify()
+
+    async def _request_shard(self, action: RequestShard) -> None:
+        """A hub that is lost or slow is the state machine's to replace, so only a refusal ends the retries."""
+        context, shard = self._context, None
+        while shard is None:
+            try:
+                shard, _ = await context.messenger.call(
+                    action.hub,
+                    action.request,
+                    Shard,
+                    may_forward=True,
+                    extra_timeout=context.settings.collect_timeout,
+                )
+            except RefusedError as error:
+                logger.info("hub %s refuses its shard: %s", context.roster.get_name(action.hub), error)
+                shard = Shard()
+            except OSError:
+                await asyncio.sleep(RETRY_HEARTBEATS * context.heartbeat_interval)
+        self.round.on_shard(action.hub, shard, get_time())
+        self.changed.notify()
+
+    def on_response(self, response: HeartbeatResponse) -> None:
+        notices = *response.notices, *((item, Condition.WRONG_RESULT, 0) for item in response.faulty_peers)
+        self.notice_times.update(dict.fromkeys(notices, get_time()))
+        self.round.on_response(response, get_time())
+        self.changed.notify()
+
+    async def on_submit(self, request: Submit) -> list[UpdateKey]:
+        context, vector_store, manifest = self._context, self._components.vector_store, request.manifest
+        self.round.check_collecting(request.plan_id)
+        if not manifest.norms or not vector_store.projector.is_well_formed(manifest.checksum):
+            raise RefusedError("the batch has no norms or no valid checksum")
+        if not vector_store.geometry.is_valid_placement(request.placement):
+            raise RefusedError("the placement of the batch does not fit the vector")
+        # 4,000 signatures take a second, and the event loop is also a hub's. Concurrent verifications
+        # would contend for the GIL, and occupy the threads that write the chunks.
+        async with self._verification_lock:
+            await context.disk.run(
+                lambda: verify_signatures(context.keyring, manifest.updates, manifest.signatures)
+            )
+        self._check_running()
+        context.messenger.prepare_calls(self.round.assignment.hubs)
+        self.changed.notify()
+        return self.round.on_submit(request, get_time())
+
+    def on_lost_update(self, update: Update) -> None:
+        if update.base_round <= self._ledger.round and self._ledger.settled.is_open(update.key):
+            self.round.lost_updates[update.key] = update
+
+    async def on_change(self, request: ProposeChange) -> int:
+        context, ledger = self._context, self._ledger
+        try:
+            context.verify_change(request.change)
+            roster = ledger.build_roster(request.change)
+        except ValueError as error:
+            raise RefusedError(str(error)) from error
+        if request.round != ledger.round + 1 or roster.timeline != ledger.roster.timeline:
+            raise RefusedError(f"the change cannot be proposed in round {ledger.round + 1}")
+        staging = Staging(request.change, ledger.roster, roster, self.round.liveness)
+        await self.changed.wait_until(
+            lambda: staging.has_live_quorum(get_time()) or not self._is_running, context.heartbeat_interval
+        )
+        self._check_running()
+        self.changed.notify()
+        return self.round.on_change(request, staging, get_time())
+
+    def _check_running(self) -> None:
+        if not self._is_running:
+            raise RefusedError("the ballot has ended")

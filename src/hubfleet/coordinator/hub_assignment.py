@@ -1,0 +1,194 @@
+"""The hubs of one ballot, and the peers that it excludes. No I/O: time is an argument."""
+
+import logging
+from collections import defaultdict
+from collections.abc import Callable
+from functools import cached_property
+from typing import TypeAlias
+
+from hubfleet.aggregation.uplink_probe import compute_slow_upload_seconds
+from hubfleet.consensus.liveness import LivenessTracker
+from hubfleet.consensus.messages import Heartbeat
+from hubfleet.coordinator.round_timing import RoundTiming
+from hubfleet.ledger.bitmap import decode_bitmap, has_bit, make_bitmap
+
+logger = logging.getLogger(__name__)
+
+ExtendHubs: TypeAlias = Callable[[list[int], int], list[int]]
+"""Returns the given hubs, followed by the election's best peers of a bitmap, up to the hub count."""
+
+
+class HubAssignment:
+    def __init__(
+        self,
+        timing: RoundTiming,
+        coordinator: int,
+        liveness: LivenessTracker,
+        previous: Heartbeat | None,
+        extend_hubs: ExtendHubs,
+        now: float,
+    ) -> None:
+        """previous is the last heartbeat of an earlier ballot of this round, whose live hubs are kept."""
+        self.slow_peers = decode_bitmap(previous.slow_peers) if previous else 0
+        """The peers whose shard needed a backup in this round, and those that share their link."""
+        self.faulty_peers = 0
+        """The peers that are reported to have computed or read wrongly in recent rounds."""
+        self.failed_peers = 0
+        """The peers that have not provided a sum in this ballot."""
+        self.unreachable_peers = 1 << previous.coordinator if previous and previous.plan_id else 0
+        """The peers that count as dead until they respond."""
+        self.excluded_peers = 0
+        """See Plan.excluded_peers."""
+        self._replaced_hubs = 0
+        """They do not return in this ballot, since each replacement postpones the close."""
+        self._reporting_sites: defaultdict[int, set[str]] = defaultdict(set)
+        self._slow_uplink_peers = 0
+        """The peers of the sites that have reported their own uplink as too slow for a hub."""
+        self._intake_rates: dict[int, float] = {}
+        """In bytes per second, of the hubs in _reporting_sites."""
+        self._roster = timing.ledger.roster
+        self._settings = timing.settings
+        self._expected_peers = timing.ledger.expected_peers
+        self._coordinator = coordinator
+        self._liveness = liveness
+        self._extend_hubs = extend_hubs
+        self._start_time = now
+        if previous and previous.plan_id:
+            replaced = None if coordinator in previous.hubs else previous.coordinator
+            self.hubs = [coordinator if hub == replaced else hub for hub in previous.hubs]
+            self.excluded_peers = (
+                decode_bitmap(previous.excluded_peers) | self.unreachable_peers
+            ) & ~make_bitmap(self.hubs)
+        else:
+            self.hubs = extend_hubs([coordinator], self._expected_peers & ~self.slow_peers)
+
+    @cached_property
+    def _site_bitmaps(self) -> list[int]:
+        return [make_bitmap(peer_ids) for peer_ids in self._roster.by_site.values()]
+
+    @property
+    def backup_count(self) -> int:
+        return sum(bool(peers & self.slow_peers) for peers in self._site_bitmaps)
+
+    def get_site_peers(self, peer_id: int) -> int:
+        """Return the bitmap of the peers that share the link of peer_id, if enough other sites can have hubs."""
+        roster = self._roster
+        has_spare_site = 2 * (len(roster.by_site) - 1) > roster.hub_count
+        return make_bitmap(roster.by_site[roster.by_id[peer_id].site] if has_spare_site else [peer_id])
+
+    def mark_slow(self, peer_id: int) -> None:
+        self.slow_peers |= self.get_site_peers(peer_id)
+
+    def add_slow_report(self, sender: int, holder: int) -> None:
+        if sender not in self._roster.by_id:
+            return
+        if sender == holder:
+            if not has_bit(self._slow_uplink_peers, sender):
+                self._slow_uplink_peers |= make_bitmap(self._roster.by_site[self._roster.by_id[sender].site])
+        elif holder in self.hubs:
+            self._reporting_sites[holder].add(self._roster.by_id[sender].site)
+
+    def list_reported_hubs(self) -> list[int]:
+        return [
+            hub for hub in self.hubs if hub in self._reporting_sites and not has_bit(self.slow_peers, hub)
+        ]
+
+    def add_intake_rate(self, hub: int, bytes_per_second: float) -> None:
+        """The highest rate counts, since the senders leave a hub that they have reported."""
+        self._intake_rates[hub] = max(bytes_per_second, self._intake_rates.get(hub, 0.0))
+
+    def mark_slow_receivers(self, timing: RoundTiming, now: float) -> None:
+        """Mark each hub that most uploading sites report, if a replacement would end the round much sooner.
+
+        A hub that receives at the rate of its link is also reported, when the sites have a backlog.
+        """
+        factor = 2 ** (self.backup_count + 1)
+        for hub in filter(self._intake_rates.__contains__, self.list_reported_hubs()):
+            uploading = self._liveness.uploading & self._liveness.get_live_peers(now)
+            site_count = sum(bool(peers & uploading) for peers in self._site_bitmaps)
+            if len(self._reporting_sites[hub]) <= max(1, site_count / 2):
+                continue
+            if not (hubs := self.replace_hubs(self.get_site_peers(hub) | self.slow_peers, now)):
+                continue
+            intake_bytes = len(self._site_bitmaps) * timing.vector_size / len(self.hubs)
+            if intake_bytes > self._intake_rates[hub] * factor * timing.estimate_replacement_seconds(hubs):
+                logger.warning(
+                    "hub %s needs a backup, since it receives too slowly", self._roster.get_name(hub)
+                )
+                self.mark_slow(hub)
+
+    def mark_slow_uplink(self, timing: RoundTiming, now: float) -> int:
+        """Mark a hub of this or the last round whose site reports a slow uplink. Return its bit, or 0.
+
+        Uploads in progress fill both, and the round would depend on their export. The other sites must be a quorum,
+        and the last dissemination must have been fast. Every uplink may have slowed down since, so this can only be
+        the first backup of a round.
+        """
+        holders = (*self.hubs, *timing.ledger.record.body.hubs)
+        slow_hub = next((hub for hub in holders if has_bit(self._slow_uplink_peers, hub)), None)
+        if slow_hub is None or self.slow_peers:
+            return 0
+        has_fast_quorum = self._roster.is_quorum(self.get_candidates(now) & ~self._slow_uplink_peers)
+        if not has_fast_quorum or not (hubs := self.replace_hubs(self._slow_uplink_peers, now)):
+            return 0
+        member = self._roster.by_id[slow_hub]
+        upload_seconds = compute_slow_upload_seconds(self._settings, member, timing.vector_size)
+        if 2 * timing.estimate_dissemination_seconds(hubs) >= max(
+            upload_seconds, self._settings.progress_window
+        ):
+            return 0
+        logger.warning("hub %s needs a backup, since its uplink is too slow", member.name)
+        self.mark_slow(slow_hub)
+        return 1 << slow_hub
+
+    def is_liveness_check_over(self, now: float) -> bool:
+        """Return whether the live peers of the last record have all responded, or have had time to."""
+        has_expired = now - self._start_time > self._settings.heartbeat_interval
+        return (
+            has_expired
+            or not self._expected_peers & ~self._liveness.ever_live_peers & ~self.unreachable_peers
+        )
+
+    def get_candidates(self, now: float) -> int:
+        """Return the bitmap of the peers that can become hubs."""
+        healthy = self._liveness.get_healthy(now) & self._roster.bitmap
+        if 2 * (healthy & self.faulty_peers).bit_count() < healthy.bit_count():
+            healthy &= ~self.faulty_peers
+        # Many named peers may be one peer's false accusations, or long repaired. A quarantine is neither.
+        return healthy & ~self._liveness.quarantined & ~self.failed_peers & ~self.slow_peers
+
+    def find_unusable(self, peers: int, now: float) -> int:
+        """Return the bitmap of those of peers that must hold no chunks."""
+        usable = self.get_candidates(now)
+        # A quarantined coordinator does not always step down, and may have no space for chunks.
+        has_replacement = usable & ~self._replaced_hubs
+        if not (has_replacement and has_bit(self._liveness.quarantined, self._coordinator)):
+            usable |= 1 << self._coordinator
+        if now - self._start_time < self._settings.request_timeout:
+            # Replacing a hub that is merely slow to respond would waste what was sent to it.
+            usable |= ~self._liveness.ever_live_peers & ~self.unreachable_peers & ~self.slow_peers
+        # A coordinator that hears no quorum is more likely to be cut off itself.
+        has_verdict = self.is_liveness_check_over(now) and self._roster.is_quorum(
+            self._liveness.get_live_peers(now)
+        )
+        return peers & ~usable if has_verdict else 0
+
+    def replace_hubs(self, peers: int, now: float) -> list[int]:
+        """Return the hubs without peers. A replacement takes the same index, so the others keep their shards."""
+        kept = [hub for hub in self.hubs if not has_bit(peers, hub)]
+        if len(kept) == len(self.hubs):
+            return kept
+        candidates = self.get_candidates(now) & ~peers & ~self._replaced_hubs
+        if self._roster.is_quorum(candidates & ~self._slow_uplink_peers):
+            candidates &= ~self._slow_uplink_peers
+        added = self._extend_hubs(kept, candidates)[len(kept) :]
+        return [hub if hub in kept else added.pop(0) for hub in self.hubs if hub in kept or added]
+
+    def exclude_peers(self, peers: int, now: float) -> None:
+        self._replaced_hubs |= peers & make_bitmap(self.hubs)
+        previous, self.hubs = self.hubs, self.replace_hubs(peers, now) or [self._coordinator]
+        if lost := [self._roster.get_name(hub) for hub in previous if hub not in self.hubs]:
+            added = [self._roster.get_name(hub) for hub in self.hubs if hub not in previous]
+            logger.info("replacing hubs %s by %s", lost, added)
+        # An upload in progress may have a former hub among slow_peers as its holder.
+        self.excluded_peers = (self.excluded_peers | peers | self.slow_peers) & ~make_bitmap(self.hubs)

@@ -1,0 +1,711 @@
+"""One ballot of a round, as its coordinator runs it. No I/O: events and the time come in, and actions go out.
+
+    PREPARE -> COLLECT -> REDUCE -> DISSEMINATE -> ACCEPT
+       |          ^---------+------------+           ^
+       +---------------------------------+-----------+
+
+PREPARE      Paxos phase 1. If a promise reports a vote, that record goes straight to ACCEPT.
+             Otherwise the draft of an earlier ballot goes on, if a hub has told its members.
+COLLECT      Sites submit their batches, until all have or the close time has come. That fixes the members.
+REDUCE       A second peer confirms the weights, the limits and the metrics.
+             Then each hub computes its shard of the delta, and returns the digests. Together they are the draft.
+DISSEMINATE  Peers fetch the delta, add it to the parent, store the model, and report its hash.
+ACCEPT       Paxos phase 2, for the model that a quorum has reported. No vote can bind a round to a model
+             that only a slow or a faulty peer has.
+
+Failover is one transition, back to COLLECT under a new plan, which excludes a peer that is lost, has failed, or
+needs a backup by the progress rule. The sites send only that peer's chunks again. An earlier draft keeps
+spreading meanwhile, and wins if a quorum reports it first. If failovers or slow links use up the time of
+promise P5, the round closes without batches, and their holders keep the chunks for the next round.
+"""
+
+import bisect
+import enum
+import logging
+import math
+import random
+from dataclasses import dataclass
+from typing import TypeAlias
+
+from hubfleet.aggregation.admission import BatchAdmission, Submit
+from hubfleet.aggregation.limits import Limits
+from hubfleet.aggregation.manifest import Geometry, Placement
+from hubfleet.aggregation.reduction import Members, ReduceShard, Shard
+from hubfleet.archive.progress import compute_progress
+from hubfleet.archive.space import is_archive_full
+from hubfleet.codec.checksum import Projector
+from hubfleet.consensus.liveness import FreshSet, LivenessTracker
+from hubfleet.consensus.messages import Flag, Heartbeat, HeartbeatResponse, select_flagged
+from hubfleet.consensus.paxos import Ballot, PromiseTally
+from hubfleet.coordinator.hub_assignment import ExtendHubs, HubAssignment
+from hubfleet.coordinator.round_content import RoundContent
+from hubfleet.coordinator.round_timing import RoundTiming
+from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, has_bit, make_bitmap
+from hubfleet.ledger.record import LOST_REASON, EncodedRecord, Rejection, Update, UpdateKey
+from hubfleet.membership.pending_change import ProposeChange, Staging
+from hubfleet.overlay.plan import PHASE_ONE_HEARTBEATS, Draft, DraftProgress, DraftResult
+from hubfleet.transport.channel import RefusedError
+from hubfleet.transport.progress import Progress
+
+logger = logging.getLogger(__name__)
+
+STALL_TIMEOUT_FACTOR = 10  # Failure timeouts without any progress, before the coordinator steps down.
+MAX_SELECTIVE_BALLOT_NUMBER = 3  # After it, a suspect coordinator stays, since no better peer may ever stand.
+MEASUREMENT_SHARE = 0.2  # Of the time that replacing a hub takes, for measuring the rate of its export.
+MAX_LATE_FAILOVER_COUNT = 3  # See Heartbeat.late_failover_count.
+
+
+class Phase(enum.IntEnum):
+    PREPARE = enum.auto()
+    COLLECT = enum.auto()
+    REDUCE = enum.auto()
+    DISSEMINATE = enum.auto()
+    ACCEPT = enum.auto()
+
+
+class Outcome(enum.Enum):
+    ENDED = enum.auto()  # The round committed, or a stronger coordinator took over.
+    OUTBID = enum.auto()  # A quorum of this roster or the next needs peers that promised a higher ballot.
+    STEPPED_DOWN = enum.auto()
+
+
+@dataclass(frozen=True)
+class RequestShard:
+    """Send request to hub, and pass the response to on_shard, for as long as the phase is REDUCE."""
+
+    hub: int
+    request: ReduceShard
+
+
+@dataclass(frozen=True)
+class CheckContent:
+    """Have other peers repeat the computation of content, and pass the verdict to on_content_checked."""
+
+    content: RoundContent
+
+
+Action: TypeAlias = CheckContent | RequestShard | EncodedRecord | Heartbeat | Outcome
+"""In order: start a check, make a request, offer a record, broadcast a heartbeat, or end the ballot."""
+
+
+def _convert_to_milliseconds(seconds: float) -> float:
+    """Clamp the result, since a stored setting may exceed the 64-bit integers of a message."""
+    return min(max(1000 * seconds, -1e15), 1e15)
+
+
+class Round:
+    def __init__(
+        self,
+        ballot: Ballot,
+        previous: Heartbeat | None,
+        timing: RoundTiming,
+        geometry: Geometry,
+        projector: Projector,
+        extend_hubs: ExtendHubs,
+        rng: random.Random,
+        failure_timeout: float,
+        may_raise_ballot: bool,
+        now: float,
+    ) -> None:
+        """previous is the last heartbeat of an earlier ballot of this round."""
+        self.phase = Phase.PREPARE
+        self.highest_ballot_number = ballot[0]
+        self.may_raise_ballot = may_raise_ballot
+        """False from when a change raises the ballot until it is refused, so it restarts the round once (rule S5)."""
+        self.liveness = LivenessTracker(failure_timeout)
+        self.assignment = HubAssignment(timing, ballot[2], self.liveness, previous, extend_hubs, now)
+        self.admission = BatchAdmission(timing.ledger, projector.layout)
+        self.voters = 0
+        self.lost_updates: dict[UpdateKey, Update] = {}
+        """Those that their owners have reported. The proposal rejects them."""
+        self._ballot = ballot
+        self._inherited_slow_peers = self.assignment.slow_peers
+        self._previous = previous
+        self._late_failover_count = previous.late_failover_count if previous else 0
+        self._timing = timing
+        self._ledger = ledger = timing.ledger
+        self._roster, self._settings = ledger.roster, timing.settings
+        self._geometry = geometry
+        self._projector = projector
+        self._rng = rng
+        self._failure_timeout = failure_timeout
+        self._start_time = self._phase_time = self._quorum_time = self._progress_time = now
+        self._actions: list[Action] = []
+        self._heartbeat: Heartbeat | None = None
+        self._next_heartbeat_time = -math.inf
+        self._promises = PromiseTally(ledger.roster)
+        self._is_outbid = self._needs_higher_ballot = False
+        self._has_pending_fence = False
+        """A fence waited for this round before it opened, which a full archive prevents."""
+        self._archived_rounds: set[int] = set()
+        self._staging: Staging | None = None
+        self._plan_id = 0
+        self._placements: dict[bytes, Placement] = {}
+        self._holders = 0
+        """Bitmap of the peers in _placements."""
+        self._upload_times: list[float] = []
+        """Sorted."""
+        self._on_time = ledger.expected_peers
+        self._content: RoundContent | None = None
+        """Of the latest close."""
+        self._member_ids: frozenset[bytes] | None = None
+        self._shard_progress: dict[int, Progress] = {}
+        self._draft: tuple[Draft, Members] | None = None
+        self._draft_time = now
+        self._exported_chunks = FreshSet(failure_timeout)
+        self._results: dict[DraftResult, int] = {}
+        """The bitmap of the peers that have reported each result of _draft."""
+        self._proposal: bytes | None = None
+
+    # Events
+
+    def on_response(self, response: HeartbeatResponse, now: float) -> None:
+        if response.ballot != self._ballot:
+            return
+        self._promises.add(self.liveness.add(response.entries, now), response.latest_vote)
+        self.assignment.faulty_peers |= make_bitmap(response.faulty_peers)
+        self._archived_rounds.update(response.archived_rounds)
+        self._has_pending_fence |= response.has_pending_fence and self.phase == Phase.PREPARE
+        if response.higher_ballot:
+            self._is_outbid = True
+            self.highest_ballot_number = max(self.highest_ballot_number, response.higher_ballot[0])
+        if response.is_awaited and self._plan_id:
+            self._close_by(now + self._settings.request_timeout)
+        if response.open_milliseconds is not None and not self._plan_id:
+            self._timing.open_time = min(self._timing.open_time, now - response.open_milliseconds / 1000)
+            commit_time = now - response.commit_milliseconds / 1000
+            self._timing.commit_time = min(self._timing.commit_time, commit_time)
+        for sender, holder in response.slow_holders:
+            self.assignment.add_slow_report(sender, holder)
+        if response.draft_progress:
+            self._add_draft_progress(response.draft_progress, now)
+        if new_voters := select_flagged(response.entries, Flag.VOTED) & ~self.voters:
+            self.voters |= new_voters
+            self._progress_time = now
+
+    def _add_draft_progress(self, progress: DraftProgress, now: float) -> None:
+        if self._draft is None or progress.draft_id != self._draft[0].id:
+            return
+        self._exported_chunks.add(decode_bitmap(progress.exported_chunks), now)
+        known = dict(self._results)
+        for result, peer_ids in progress.holders:
+            self._results[result] = known.get(result, 0) | make_bitmap(peer_ids)
+        if progress.is_advancing or self._results != known:
+            self._progress_time = now
+
+    def on_earlier_draft(self, draft: Draft, members: Members, now: float) -> None:
+        """Go on with the draft of an earlier ballot, unless this one has closed the round itself."""
+        try:
+            self._ledger.build_record(
+                self._ledger.record.body.model, batches=members.batches, rejections=members.rejections
+            )
+        except ValueError:
+            return
+        if self.phase <= Phase.COLLECT and self._content is None and members.plan_id == draft.plan_id:
+            self._draft, self._draft_time, self._member_ids = (
+                (draft, members),
+                now,
+                frozenset(members.submitted_ids),
+            )
+
+    def check_collecting(self, plan_id: int) -> None:
+        if self.phase != Phase.COLLECT or plan_id != self._plan_id:
+            raise RefusedError("the plan is not collecting updates")
+
+    def on_submit(self, request: Submit, now: float) -> list[UpdateKey]:
+        """The caller has verified the request. Return the keys that keep it out, if any. Raises RefusedError."""
+        self.check_collecting(request.plan_id)
+        if not (conflicts := self.admission.add(request.manifest)):
+            self._placements[request.manifest.id], self._timing.submit_time = request.placement, now
+            self._holders |= make_bitmap(holder for holder, _ in request.placement)
+            bisect.insort(self._upload_times, request.upload_seconds)
+            self._timing.typical_upload_seconds = self._upload_times[(len(self._upload_times) - 1) // 2]
+        return conflicts
+
+    def on_content_checked(self, content: RoundContent, is_correct: bool, now: float) -> None:
+        """The hubs get no request before this, since they would take a wrong checksum for a fault of their own."""
+        if not is_correct:
+            self.assignment.failed_peers |= 1 << self._ballot[2]
+        elif self.phase == Phase.REDUCE and content is self._content:
+            content.is_confirmed, self._progress_time = True, now
+            for hub in content.shards:
+                self._shard_progress[hub] = Progress(1, now, self._settings.progress_window)
+                self._actions.append(RequestShard(hub, content.build_request(hub)))
+
+    def on_shard(self, hub: int, shard: Shard, now: float) -> None:
+        assert self.phase == Phase.REDUCE
+        assert self._content is not None
+        if len(shard.chunk_digests) == len(self._content.shards[hub]):
+            self._content.chunk_digests[hub] = shard.chunk_digests
+            self._shard_progress[hub].set_remaining_count(0, now)
+            self._progress_time = now
+        else:
+            holder = (
+                0
+                if shard.failed_holder is None
+                else self._content.get_holders(hub) & 1 << shard.failed_holder
+            )
+            self.assignment.failed_peers |= holder or 1 << hub
+
+    def on_change(self, request: ProposeChange, staging: Staging, now: float) -> int:
+        """Return the number of live voters in the new roster, and accept the change if they are a quorum."""
+        is_closing = self._timing.early_close_time < math.inf
+        if not staging.has_live_quorum(now):
+            if self._is_outbid and self.may_raise_ballot:
+                # Phase 1 is repeated above the ballots that peers promised during a partition.
+                if self.phase <= Phase.COLLECT and not is_closing:
+                    self._needs_higher_ballot, self.may_raise_ballot = True, False
+                raise RefusedError("some members have promised a higher ballot")
+            if self._needs_higher_ballot or not self._has_all_promises(now):
+                raise RefusedError("the liveness check is not over")
+            self.may_raise_ballot = True
+            needs_early_close = self.phase == Phase.PREPARE or is_closing
+            if self._has_pending_fence and needs_early_close and staging.has_healthy_quorum(now):
+                self._close_by(now + self._settings.heartbeat_interval)
+                raise RefusedError(
+                    f"the change needs fenced members, which wait for round {request.round}; "
+                    "if full disks keep that round from committing, run `hubfleet prune`"
+                )
+            if request.was_offered:
+                self._close_by(now + self._settings.heartbeat_interval)
+        elif self._staging and self._staging.change != request.change:
+            raise RefusedError("another change is being committed")
+        elif not self._staging and not request.is_probe:
+            if self.phase == Phase.ACCEPT:
+                raise RefusedError(f"round {request.round} is already being decided")
+            self._staging = staging
+            self._close_by(now + self._settings.heartbeat_interval)
+        return staging.get_live(now).bit_count()
+
+    def _has_all_promises(self, now: float) -> bool:
+        """Return whether a peer without a promise can be taken as down. A promise waits for an fsync."""
+        promised = self.liveness.get_promised(now)
+        missing = self._ledger.expected_peers & ~promised
+        return self._roster.is_quorum(promised) and (
+            now - self._start_time > self._failure_timeout or not missing
+        )
+
+    def _close_by(self, time: float) -> None:
+        if time < self._timing.early_close_time:
+            self._timing.early_close_time = time
+            self._next_heartbeat_time = -math.inf  # The relays must learn of it.
+
+    # Transitions
+
+    def advance(self, now: float, is_voter: bool) -> list[Action]:
+        """Call after any event, and at get_wake_time. After an Outcome the object must not be used."""
+        if self.phase == Phase.PREPARE:
+            self._advance_prepare(now)
+        if self._draft and self.phase != Phase.ACCEPT:
+            self._propose_reported_model(*self._draft, now)
+        if Phase.PREPARE < self.phase < Phase.ACCEPT:
+            self._replace_workers(now)
+            if self._should_defer_batches(now):
+                self._close_without_batches(now)
+        if self.phase == Phase.COLLECT and self._should_close(now):
+            self._close(now)
+        if self.phase == Phase.REDUCE:
+            self._advance_reduce(now)
+        outcome = self._check_leadership(now) if is_voter else Outcome.STEPPED_DOWN
+        if outcome != Outcome.OUTBID:
+            self._add_heartbeat(now, is_stepping_down=outcome is not None)
+        actions, self._actions = self._actions, []
+        return [*actions, outcome] if outcome else actions
+
+    def get_wake_time(self, now: float) -> float:
+        interval = self._settings.heartbeat_interval
+        times = (
+            now + interval / 4,
+            self._next_heartbeat_time,
+            self._timing.open_time,
+            self._get_close_time(),
+        )
+        return min(time for time in times if time > now)
+
+    def _enter_phase(self, phase: Phase, now: float) -> None:
+        logger.debug("round %d enters phase %s", self._ledger.round + 1, phase.name)
+        self.phase, self._phase_time, self._progress_time = phase, now, now
+        self._shard_progress = {}
+
+    def _advance_prepare(self, now: float) -> None:
+        timing = self._timing
+        if not self._promises.has_quorum:
+            return
+        if timing.open_time == math.inf:
+            timing.open_time = timing.commit_time = now
+        if vote := self._promises.latest_vote:
+            self._proposal = vote.record_hash
+            self._enter_phase(Phase.ACCEPT, now)
+            return
+        if self._draft:
+            self._plan_id = self._draft[0].plan_id
+            self._start_dissemination(*self._draft, now)
+            return
+        # The first plan releases the syncs of updates, which would delay the remaining promises.
+        is_early = now - self._start_time < PHASE_ONE_HEARTBEATS * self._settings.heartbeat_interval
+        if is_early and not self._previous and not self.assignment.is_liveness_check_over(now):
+            return
+        # Rule S9: a round that cannot be archived would take the disk space that the commit of a prune needs.
+        if not self._is_archive_full(now) or timing.early_close_time < math.inf:
+            self._start_plan(now)
+
+    def _is_archive_full(self, now: float) -> bool:
+        healthy = self.liveness.get_healthy(now) & self._roster.bitmap
+        return is_archive_full(self._roster, healthy.bit_count(), (healthy & self.liveness.full).bit_count())
+
+    def _start_plan(self, now: float) -> None:
+        """Forget all submissions. The senders repeat them once their holders have confirmed the chunks."""
+        hubs = self.assignment.hubs
+        self._plan_id = 1 + self._rng.getrandbits(31)
+        self._reset_admission()
+        self._placements, self._holders = {}, 0
+        if self.phase != Phase.PREPARE:  # An early close also waits for the senders.
+            self._timing.early_close_time = max(
+                self._timing.early_close_time, now + self._settings.request_timeout
+            )
+        self._timing.plan_time = now
+        previous = self._previous if self.phase == Phase.PREPARE else None
+        if self.phase != Phase.PREPARE or (previous and (previous.plan_id or previous.is_closed)):
+            self._timing.resend_seconds = self._timing.estimate_resend_seconds(hubs, 1 / len(hubs))
+            was_closed = previous.is_closed if previous else self.phase > Phase.COLLECT
+            is_overdue = now > self._timing.open_time + self._settings.collect_timeout
+            self._late_failover_count += was_closed or is_overdue
+        elif now > self._timing.open_time:  # No sender could submit before the first plan.
+            self._timing.resend_seconds = min(
+                self._settings.collect_timeout, self._timing.estimate_resend_seconds(hubs, 1 / len(hubs))
+            )
+        self._enter_phase(Phase.COLLECT, now)
+
+    def _reset_admission(self) -> None:
+        self.admission = BatchAdmission(self._ledger, self._projector.layout, self.admission.separated_peers)
+
+    def _replace_workers(self, now: float) -> None:
+        assignment, hubs, timing = self.assignment, self.assignment.hubs, self._timing
+        workers = make_bitmap([*hubs, *self._shard_progress]) | self._holders
+        estimated_seconds = timing.estimate_shard_seconds(hubs)
+        if self.phase == Phase.DISSEMINATE:
+            for hub, count in self._count_unexported_chunks(now).items():
+                self._shard_progress[hub].set_remaining_count(count, now)
+            if now - self._phase_time < self._settings.progress_window + estimated_seconds:
+                # An exported shard no longer needs its hub, unless it has reached only slow peers.
+                workers = make_bitmap(
+                    hub for hub, item in self._shard_progress.items() if item.remaining_count
+                )
+        assignment.mark_slow_receivers(timing, now)
+        if self.phase == Phase.COLLECT or (self.phase == Phase.REDUCE and self._member_ids):
+            workers |= assignment.mark_slow_uplink(timing, now)
+        for hub in self._list_stragglers(estimated_seconds, now):
+            if former_hubs := self._get_awaited_former_hubs(hub):
+                # A replacement would wait for them too. The hub is judged once it holds its whole shard.
+                assignment.failed_peers |= former_hubs
+            else:
+                logger.warning(
+                    "hub %s needs a backup in phase %s", self._roster.get_name(hub), self.phase.name
+                )
+                assignment.mark_slow(hub)
+        if now - self._progress_time > self._get_stall_timeout():
+            # Otherwise this coordinator would step down, and each successor would read from them anew.
+            for hub in self._shard_progress:
+                assignment.failed_peers |= self._get_awaited_former_hubs(hub)
+        if unusable := assignment.find_unusable(workers, now):
+            assignment.exclude_peers(unusable, now)
+            self._start_plan(now)
+
+    def _get_awaited_former_hubs(self, hub: int) -> int:
+        """Return the bitmap of the peers that are no hubs, and whose partial sums hub may still be reading."""
+        if self.phase != Phase.REDUCE or not self._content or hub in self._content.chunk_digests:
+            return 0
+        return self._content.get_holders(hub) & ~make_bitmap(self.assignment.hubs)
+
+    def _count_unexported_chunks(self, now: float) -> dict[int, int]:
+        exported, shards = self._exported_chunks.get_bitmap(now), self._draft[0].shards if self._draft else {}
+        return {hub: sum(not has_bit(exported, index) for index in shard) for hub, shard in shards.items()}
+
+    def _list_stragglers(self, estimated_seconds: float, now: float) -> list[int]:
+        """Apply the progress rule to the slowest hub, and to the next ones if a hub has finished.
+
+        Each backup doubles the allowance of the later ones.
+        """
+        assignment, timing, progress = self.assignment, self._timing, self._shard_progress
+        remaining = sorted((item.estimate_remaining_seconds(now), hub) for hub, item in progress.items())
+        stragglers, replaced, factor = [], 0, 2**assignment.backup_count
+        for _, hub in reversed(remaining):
+            if has_bit(assignment.slow_peers, hub) or not progress[hub].needs_backup(
+                now, estimated_seconds, 0.0
+            ):
+                break
+            replaced |= assignment.get_site_peers(hub)
+            hubs = assignment.replace_hubs(replaced, now) or assignment.hubs
+            # If every link has become slow, a replacement is no faster than the fastest hub.
+            seconds = timing.estimate_shard_seconds(hubs) + min(
+                2 * remaining[0][0], timing.get_spare_seconds(now) / 2
+            )
+            seconds += timing.estimate_resend_seconds(hubs, 1 / len(hubs))
+            if not progress[hub].needs_backup(now, factor * estimated_seconds, factor * seconds):
+                break
+            stragglers.append(hub)
+            if remaining[0][0]:
+                break
+        return stragglers
+
+    def get_awaited_peers(self, now: float) -> int:
+        """Return the bitmap of the peers without whose update the round does not close before its close time."""
+        awaited = self.liveness.get_contributing(now) & self._on_time & ~self._get_arrived_peers()
+        return awaited | self.admission.returned_peers & self.liveness.get_live_peers(now)
+
+    def _get_arrived_peers(self) -> int:
+        """Return the bitmap of the contributors, except those whose update for this round is still on its way."""
+        return self.admission.contributors & (self.admission.current_contributors | ~self.liveness.current)
+
+    def _get_close_time(self) -> float:
+        return self._timing.get_close_time(self.assignment.hubs)
+
+    def _has_all_members(self) -> bool:
+        """Return whether every batch of an earlier close has been submitted again."""
+        return self._member_ids is not None and self._member_ids <= self._placements.keys()
+
+    def _is_draft_finishing(self, now: float) -> bool:
+        """Return whether the draft has left its hubs, and is not yet overdue. A close would replace it."""
+        timeout = self._settings.progress_window + 2 * self._timing.estimate_shard_seconds(
+            self.assignment.hubs
+        )
+        return (
+            bool(self._draft)
+            and now < self._draft_time + timeout
+            and not any(self._count_unexported_chunks(now).values())
+        )
+
+    def _should_close(self, now: float) -> bool:
+        timing, admission = self._timing, self.admission
+        if now < max(timing.open_time, self._start_time) + self._settings.failure_timeout:
+            # A peer that returns later may contribute, but the others do not wait for it.
+            self._on_time |= self.liveness.get_contributing(now)
+        if self._is_draft_finishing(now) and not self._has_all_members():
+            return False
+        missing_count = (
+            self.liveness.pending & self.liveness.get_live_peers(now) & ~self._get_arrived_peers()
+        ).bit_count()
+        arrived_count = admission.contributors.bit_count()
+        missing_ratio = missing_count / arrived_count if arrived_count else math.inf if missing_count else 0.0
+        is_quorum_resending = bool(self._late_failover_count) and (
+            arrived_count < self._roster.quorum_size <= arrived_count + missing_count
+        )
+        if now >= timing.get_close_time(self.assignment.hubs, missing_ratio, is_quorum_resending):
+            return True
+        is_due = now >= timing.open_time and self.assignment.is_liveness_check_over(now)
+        is_complete = arrived_count > 0 and is_due and not self.get_awaited_peers(now)
+        return is_complete or self._has_all_members()
+
+    def _should_defer_batches(self, now: float) -> bool:
+        """Deferrals in a row are limited, or a fleet with slow links would commit only empty rounds."""
+        is_empty = self.phase > Phase.COLLECT and not self._member_ids
+        if is_empty or now < self._timing.empty_close_time:
+            return False
+        may_defer = self._timing.may_defer_batches or (
+            self._late_failover_count and self._ledger.record.body.batches
+        )
+        if may_defer and self._timing.get_spare_seconds(now):
+            return True
+        return self.phase == Phase.COLLECT and self._late_failover_count >= MAX_LATE_FAILOVER_COUNT
+
+    def _close_without_batches(self, now: float) -> None:
+        logger.warning(
+            "closing round %d without updates after %d failovers",
+            self._ledger.round + 1,
+            self._late_failover_count,
+        )
+        self._start_plan(now)  # A hub knows the members of a close by its plan id.
+        self._draft = None
+        self._close(now)
+
+    def _return_mixed_batches(self, limits: Limits, now: float) -> bool:
+        """Return whether any batch was removed from the admission."""
+        timing, hubs = self._timing, self.assignment.hubs
+        if keys := self.admission.return_mixed_batches(limits):
+            # Their relays split them, and send them again.
+            timing.plan_time = now
+            timing.resend_seconds = self._settings.failure_timeout + timing.estimate_resend_seconds(hubs, 2.0)
+            self._member_ids = None
+        return bool(keys)
+
+    def _close(self, now: float) -> None:
+        hubs = self.assignment.hubs
+        if self._draft and self._member_ids and self._has_all_members():
+            # Further batches would change every chunk of the draft that is already spreading.
+            accepted = self.admission.accepted
+            self._reset_admission()
+            for manifest in accepted:
+                if manifest.id in self._member_ids:
+                    self.admission.add(manifest)
+        limits = self.admission.compute_limits()
+        if self._return_mixed_batches(limits, now) and not self._should_close(now):
+            return
+        self._content = content = RoundContent(
+            self._ledger,
+            self._geometry,
+            self._projector,
+            self.admission,
+            limits,
+            self._placements,
+            hubs,
+            self._plan_id,
+        )
+        self._member_ids = frozenset(content.members.submitted_ids)
+        self._enter_phase(Phase.REDUCE, now)
+        self._actions.append(CheckContent(content))
+
+    def _advance_reduce(self, now: float) -> None:
+        content = self._content
+        assert content is not None
+        if content.is_confirmed and len(content.chunk_digests) == len(content.shards):
+            self._start_dissemination(content.build_draft(), content.members, now)
+
+    def _start_dissemination(self, draft: Draft, members: Members, now: float) -> None:
+        if self._draft is None or self._draft[0].id != draft.id:
+            self._exported_chunks, self._results = FreshSet(self._failure_timeout), {}
+        self._draft, self._draft_time = (draft, members), now
+        self._enter_phase(Phase.DISSEMINATE, now)
+        assignment = self.assignment
+        for hub, shard in draft.shards.items():
+            # Readers finish their chunks in bursts, so a short window overestimates the rest of a slow export.
+            replaced = assignment.get_site_peers(hub) if hub in assignment.hubs else 0
+            hubs = assignment.replace_hubs(replaced, now) or assignment.hubs
+            seconds = MEASUREMENT_SHARE * self._timing.estimate_replacement_seconds(hubs)
+            self._shard_progress[hub] = Progress(
+                len(shard), now, max(self._settings.progress_window, seconds)
+            )
+
+    def _propose_reported_model(self, draft: Draft, members: Members, now: float) -> None:
+        """A change of the membership also needs the model on a quorum of the new roster (rule S1)."""
+        able = self.liveness.get_possible_voters(now)
+        result = next(
+            (item for item, peers in self._results.items() if self._roster.is_quorum(peers & able)), None
+        )
+        if result is None:
+            return
+        staging, ledger = self._staging, self._ledger
+        if staging and not staging.is_staged(self._results[result], now):
+            if staging.has_live_quorum(now) and now - self._progress_time < self._get_stall_timeout():
+                return
+            logger.warning("proposing round %d without its roster change", ledger.round + 1)
+            staging = self._staging = None
+        rejections = (*members.rejections, *self._reject_lost_updates(members))
+        for rejection in rejections:
+            logger.warning("rejecting update %s: %s", rejection.update.id, rejection.reason)
+        if staging and staging.changes_membership:
+            self._archived_rounds.clear()  # The confirmations may come from peers that the change removes.
+        archived_round_count, unarchived_rounds = compute_progress(ledger, self._archived_rounds)
+        record = ledger.build_record(
+            result.model,
+            delta=draft.delta,
+            hubs=draft.hubs,
+            batches=members.batches,
+            rejections=rejections,
+            metrics=members.metrics,
+            adjustments=members.adjustments,
+            size_history=members.size_history.add_magnitudes(result.parent_magnitudes),
+            has_same_statistics=result.has_same_statistics,
+            live_peers=self.liveness.get_healthy(now),
+            promised=self._promises.promised & self._roster.bitmap,
+            archived_round_count=archived_round_count,
+            unarchived_rounds=unarchived_rounds,
+            change=staging.change if staging else None,
+        )
+        self._proposal = record.hash
+        self._actions.append(record)
+        self._enter_phase(Phase.ACCEPT, now)
+
+    def _reject_lost_updates(self, members: Members) -> list[Rejection]:
+        """A client may have submitted a lost update again since its report."""
+        keys = {update.key for batch in members.batches for update in batch.iterate_updates()}
+        keys.update(rejection.update.key for rejection in members.rejections)
+        return [
+            Rejection(update, LOST_REASON) for key, update in self.lost_updates.items() if key not in keys
+        ]
+
+    def _get_stall_timeout(self) -> float:
+        link_seconds = self._geometry.vector_size / self._roster.slowest_uplink_bytes_per_second
+        return STALL_TIMEOUT_FACTOR * self._failure_timeout + link_seconds
+
+    def _check_leadership(self, now: float) -> Outcome | None:
+        """Rule S5: a coordinator that cannot finish takes a higher ballot if that may help, or else steps down."""
+        assignment, own_bit = self.assignment, 1 << self._ballot[2]
+        if self._roster.is_quorum(self.liveness.get_promised(now)):
+            self._quorum_time = now
+        idle_seconds = now - self._progress_time if self.phase > Phase.COLLECT else 0.0
+        is_blocked = now - self._quorum_time > self._settings.heartbeat_interval / 4
+        is_blocked |= self.phase >= Phase.DISSEMINATE and idle_seconds > self._failure_timeout
+        if self._needs_higher_ballot or (self._is_outbid and is_blocked):
+            return Outcome.OUTBID
+        # A quorum that responds without promising waits for its disks, and a new ballot would add writes.
+        healthy = self.liveness.get_healthy(now)
+        quorum_timeout = (
+            self._get_stall_timeout() if self._roster.is_quorum(healthy) else self._failure_timeout
+        )
+        candidates = assignment.get_candidates(now)
+        excluded = assignment.slow_peers | assignment.faulty_peers | self.liveness.quarantined
+        if self._ballot[0] > MAX_SELECTIVE_BALLOT_NUMBER:
+            excluded = assignment.slow_peers & ~self._inherited_slow_peers
+        is_excluded = own_bit & excluded & ~candidates
+        is_replaceable = 2 * candidates.bit_count() > len(assignment.hubs)
+        if is_stalled := idle_seconds > self._get_stall_timeout():
+            # The draft's hubs may have lost their shards, and each successor would wait for them again.
+            self._draft = None
+        if (
+            now - self._quorum_time > quorum_timeout
+            or is_stalled
+            or (
+                self.phase < Phase.ACCEPT
+                and (own_bit & assignment.failed_peers or (is_excluded and is_replaceable))
+            )
+        ):
+            logger.info("stepping down as coordinator of round %d", self._ledger.round + 1)
+            return Outcome.STEPPED_DOWN
+        return None
+
+    def _add_heartbeat(self, now: float, is_stepping_down: bool) -> None:
+        """A heartbeat leaves once per interval, and whenever more than its times and counts would change."""
+        last, assignment, open_time = self._heartbeat, self.assignment, self._timing.open_time
+        quorum_age = self.liveness.get_promise_age(self._roster.is_quorum, now)
+        draft = self._draft[0] if self._draft and not self._proposal else None
+        separated_peers = encode_bitmap(self.admission.separated_peers)
+        content = quorum_age is not None, self._plan_id, draft, self._proposal, separated_peers
+        interval = self._settings.heartbeat_interval
+        has_pending_quorum = quorum_age is None and self._roster.is_quorum(
+            self.liveness.get_accepting(now, max_age=1.5 * interval)
+        )
+        is_due = is_stepping_down or now >= self._next_heartbeat_time - 0.002
+        is_due |= has_pending_quorum and not (last and last.has_pending_quorum)
+        if (
+            last
+            and not is_due
+            and content == (last.has_quorum, last.plan_id, last.draft, last.proposal, last.separated_peers)
+        ):
+            return
+        self._next_heartbeat_time = now + interval
+        self._heartbeat = Heartbeat(
+            round=self._ledger.round + 1,
+            ballot=self._ballot,
+            sequence=last.sequence + 1 if last else 1,
+            has_quorum=quorum_age is not None,
+            heard_peer_count=self.liveness.get_live_peers(now).bit_count(),
+            hubs=tuple(assignment.hubs),
+            plan_id=self._plan_id,
+            open_milliseconds=math.floor(_convert_to_milliseconds(now - open_time))
+            if open_time < math.inf
+            else 0,
+            left_milliseconds=round(_convert_to_milliseconds(self._get_close_time() - now))
+            if self._plan_id
+            else 0,
+            draft=draft,
+            proposal=self._proposal,
+            is_stepping_down=is_stepping_down,
+            quorum_age_milliseconds=math.ceil(1000 * (quorum_age or 0.0)),
+            has_pending_quorum=has_pending_quorum,
+            separated_peers=separated_peers,
+            excluded_peers=encode_bitmap(assignment.excluded_peers),
+            slow_peers=encode_bitmap(assignment.slow_peers),
+            late_failover_count=self._late_failover_count,
+            commit_milliseconds=math.floor(1000 * max(0.0, now - self._timing.commit_time)),
+        )
+        self._actions.append(self._heartbeat)

@@ -1,0 +1,209 @@
+"""Decides when this peer stands as coordinator, and passes each plan on to the data path."""
+
+import asyncio
+import logging
+import math
+
+from hubfleet.aggregation.admission import Submit
+from hubfleet.components import PeerComponents
+from hubfleet.consensus.messages import Heartbeat, HeartbeatResponse
+from hubfleet.coordinator.coordinator import Coordinator
+from hubfleet.coordinator.round import Outcome
+from hubfleet.ledger.bitmap import decode_bitmap
+from hubfleet.ledger.record import Update
+from hubfleet.membership.pending_change import ProposeChange
+from hubfleet.overlay.plan import Plan
+from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.tasks import Signal, get_time
+from hubfleet.transport.channel import Channel, RefusedError
+from hubfleet.transport.exit_probe import is_refusing_connections
+from hubfleet.transport.messenger import Reply
+from hubfleet.updates.pending_keys import ReportLostUpdate
+
+logger = logging.getLogger(__name__)
+
+STAGGER_HEARTBEATS = 0.25  # Each hub waits this much longer than the one ranked before it.
+SLOW_SITE_RANK_OFFSET = 4  # The coordinator is a hub, so fast sites go first.
+SUCCESSOR_COUNT = 3  # Hubs of a lost coordinator's plan, or of the last round, that go before a new election.
+
+
+class RoundDriver:
+    def __init__(self, components: PeerComponents) -> None:
+        self._components = components
+        self._context = context = components.context
+        self.coordinator: Coordinator | None = None
+        """The ballot that this peer runs now, if any."""
+        self._step_down_time = -math.inf
+        self._failed_site: str | None = None
+        """The site of the latest coordinator that stepped down without a quorum, until a ballot has one."""
+        self._led_attempt = (
+            0  # The election at the latest heartbeat. All who miss the next heartbeat start the same new one.
+        )
+        self._changed = Signal(
+            context.ledger_changed,
+            components.follower.heartbeat_received,
+            components.follower.suspected,
+            components.elevator.changed,
+        )
+        components.links.down_callbacks.append(self._on_link_down)
+        components.follower.deliver_response = self._on_response
+        components.follower.heartbeat_received.subscribe(self._on_heartbeat)
+        context.ledger_changed.subscribe(self._on_ledger_changed)
+        context.messenger.serve(Submit, self._serve_submit)
+        context.messenger.serve(ReportLostUpdate, self._serve_lost_update)
+        context.messenger.serve(ProposeChange, self._serve_change)
+
+    async def run(self) -> None:
+        components, context = self._components, self._context
+        while True:
+            if not self._may_lead():
+                await components.catch_up.changed.wait_until(self._may_lead)
+                await asyncio.sleep(STAGGER_HEARTBEATS * context.heartbeat_interval)
+            if (rank := await self._wait_for_turn()) is not None:
+                await self._run_ballots(rank)
+
+    def _may_lead(self) -> bool:
+        return self._components.catch_up.is_voter and self._components.catch_up.is_caught_up
+
+    async def _wait_for_turn(self) -> int | None:
+        """Follow the open round. Return this peer's rank if it is its turn to coordinate, or None at a commit."""
+        context, follower, elevator = self._context, self._components.follower, self._components.elevator
+        ledger = context.ledger
+        vacant_time, attempt, was_led = get_time(), elevator.current.attempt, follower.heartbeat is not None
+        has_lost_coordinator = False
+        while context.ledger is ledger and self._may_lead():
+            now = get_time()
+            if (heartbeat := follower.live_heartbeat) and not self._should_challenge(heartbeat):
+                attempt, was_led = self._led_attempt, True
+                await self._changed.wait(follower.expiry_time - now)
+                continue
+            if was_led or now - vacant_time > context.settings.request_timeout:
+                if elevator.current.attempt == attempt:
+                    elevator.elect_again()
+                has_lost_coordinator = was_led
+                vacant_time, attempt, was_led = now, elevator.current.attempt, False
+            elif elevator.current.attempt != attempt:
+                # Another peer began a new attempt. Its hubs get their full time, or peers whose timers
+                # differ would cut each other's attempts short for ever.
+                vacant_time, attempt = now, elevator.current.attempt
+            rank = self._get_rank(follower.heartbeat if has_lost_coordinator else None)
+            turn_time = math.inf
+            if rank is not None:
+                turn_time = vacant_time + rank * STAGGER_HEARTBEATS * context.heartbeat_interval
+                turn_time = max(turn_time, self._step_down_time + context.settings.request_timeout)
+                if now >= turn_time:
+                    return rank
+            await self._changed.wait(min(turn_time, vacant_time + context.settings.request_timeout) - now)
+        return None
+
+    def _should_challenge(self, heartbeat: Heartbeat) -> bool:
+        """Behind a saturated uplink, a site starts its next ballot before other sites learn that the last one ended."""
+        site = self._context.roster.by_id[heartbeat.coordinator].site
+        return not heartbeat.has_quorum and site == self._failed_site != self._context.member.site
+
+    def _get_rank(self, lost: Heartbeat | None) -> int | None:
+        own_id, election = self._context.peer_id, self._components.elevator.current
+        if self._components.disseminator.is_lagging:
+            return None  # Its throttled links delay the election's caches and the coordinator's heartbeats.
+        successors = []
+        if lost:
+            hubs = dict.fromkeys((*lost.hubs, *self._context.ledger.record.body.hubs))
+            successors = [hub for hub in hubs if hub != lost.coordinator and hub in election.roster.by_id][
+                :SUCCESSOR_COUNT
+            ]
+        is_faulty = own_id in self._context.faults.list_faulty_peers()
+        if own_id in successors and not is_faulty and not self._components.elevator.is_site_slow():
+            return successors.index(own_id)
+        if own_id not in election.hubs:
+            return None
+        # A new attempt needs a few cycles before its top rank means anything.
+        rank = max(len(successors), election.attempt > 0) + list(election.hubs).index(own_id)
+        return rank + SLOW_SITE_RANK_OFFSET * (is_faulty or own_id not in self._context.roster.well_connected)
+
+    async def _run_ballots(self, rank: int) -> None:
+        components, context = self._components, self._context
+        outcome = Outcome.OUTBID
+        promised = components.state.acceptor.promised
+        number = max(components.follower.highest_ballot_number, promised[0] if promised else 0)
+        may_raise_ballot = True
+        while outcome == Outcome.OUTBID:
+            ballot = number + 1, -rank, context.peer_id, context.rng.getrandbits(63)
+            logger.debug("coordinating round %d with ballot %s", context.ledger.round + 1, ballot)
+            self.coordinator = coordinator = Coordinator(
+                components, ballot, components.follower.heartbeat, may_raise_ballot
+            )
+            try:
+                outcome = await coordinator.run()
+            finally:
+                self.coordinator = None
+            number, may_raise_ballot = (
+                coordinator.round.highest_ballot_number,
+                coordinator.round.may_raise_ballot,
+            )
+        if outcome == Outcome.STEPPED_DOWN:
+            self._step_down_time = get_time()
+
+    def _on_heartbeat(self) -> None:
+        follower = self._components.follower
+        heartbeat = follower.heartbeat
+        if heartbeat is None:  # The voter's response to it has completed a quorum, and committed the round.
+            return
+        self._led_attempt = self._components.elevator.current.attempt
+        if heartbeat.proposal:
+            self._components.current_plan.publish(None)
+        elif heartbeat.plan_id:
+            plan = Plan(
+                heartbeat.round,
+                heartbeat.coordinator,
+                heartbeat.hubs,
+                heartbeat.plan_id,
+                decode_bitmap(heartbeat.separated_peers),
+                decode_bitmap(heartbeat.excluded_peers),
+            )
+            self._components.current_plan.publish(
+                plan, follower.heartbeat_time + heartbeat.left_milliseconds / 1000
+            )
+        self._components.elevator.add_penalty(decode_bitmap(heartbeat.slow_peers))
+        if heartbeat.has_quorum:
+            self._failed_site = None
+            self._components.elevator.elect_next(heartbeat.hubs)
+        elif heartbeat.is_stepping_down:
+            self._failed_site = self._context.roster.by_id[heartbeat.coordinator].site
+        if self.coordinator:
+            self.coordinator.changed.notify()
+
+    def _on_link_down(self, channel: Channel) -> None:
+        follower = self._components.follower
+
+        async def probe_coordinator(heartbeat: Heartbeat) -> None:
+            if await is_refusing_connections(self._context.messenger, heartbeat.coordinator):
+                follower.suspect_coordinator(heartbeat)
+
+        if follower.heartbeat and follower.heartbeat.coordinator == channel.peer_id and not channel.is_open:
+            self._context.tasks.spawn(probe_coordinator(follower.heartbeat))
+
+    def _on_ledger_changed(self) -> None:
+        self._failed_site = None
+        self._components.current_plan.publish(None)
+        if self.coordinator:
+            self.coordinator.changed.notify()
+
+    def _on_response(self, response: HeartbeatResponse) -> None:
+        if self.coordinator:
+            self.coordinator.on_response(response)
+
+    async def _serve_submit(self, sender: int, request: Submit, payload: Buffer) -> Reply:
+        return await self._require_coordinator().on_submit(request), b""
+
+    async def _serve_lost_update(self, sender: int, request: ReportLostUpdate, payload: Buffer) -> Reply:
+        # The sample count is lost with the file.
+        self._require_coordinator().on_lost_update(Update(sender, request.base_round, 1, request.digest))
+        return True, b""
+
+    async def _serve_change(self, sender: int, request: ProposeChange, payload: Buffer) -> Reply:
+        return await self._require_coordinator().on_change(request), b""
+
+    def _require_coordinator(self) -> Coordinator:
+        if self.coordinator is None:
+            raise RefusedError("this peer is not the coordinator")
+        return self.coordinator

@@ -1,0 +1,1 @@
+"""Epidemic dissemination of records, deltas and models."""

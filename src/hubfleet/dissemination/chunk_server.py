@@ -1,0 +1,116 @@
+"""Serves and advertises the models on disk, and the deltas and partial downloads in memory."""
+
+from hubfleet.context import PeerContext
+from hubfleet.dissemination.adverts import AdvertExchange, ModelKey
+from hubfleet.dissemination.download import MAX_CHUNK_SECONDS
+from hubfleet.dissemination.model_buffer import ModelBuffer, ReadModel
+from hubfleet.ledger.bitmap import encode_bitmap
+from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.tasks import Debouncer, get_time
+from hubfleet.store.round_store import RoundStore
+from hubfleet.transport.channel import RefusedError
+from hubfleet.transport.messenger import Reply
+
+UPLOAD_SLOT_COUNT = 8
+ADVERTISED_ROUND_COUNT = 3
+PARTIAL_ADVERT_DELAY = 0.02
+
+
+class ChunkServer:
+    def __init__(self, context: PeerContext, adverts: AdvertExchange, store: RoundStore) -> None:
+        self.buffers: dict[ModelKey, ModelBuffer] = {}
+        self.held_round = -1
+        self.catch_up_served_bytes = 0
+        self._context = context
+        self._adverts = adverts
+        self._store = store
+        self._shard: tuple[int, int, Buffer] | None = None
+        self._advert_timer = Debouncer(self.advertise)
+        self._served_times: dict[int, float] = {}
+        self._delta_read_times: dict[ModelKey, float] = {}
+        context.messenger.serve(ReadModel, self._serve_chunks, UPLOAD_SLOT_COUNT, sheds_load=True)
+
+    def publish_shard(self, round_number: int, offset: int, data: Buffer) -> None:
+        """Serve data as that part of any delta of round_number, until the next call. Receivers verify it."""
+        self._shard = round_number, offset, data
+
+    @property
+    def retention_seconds(self) -> float:
+        return max(MAX_CHUNK_SECONDS, 2 * self._context.settings.failure_timeout)
+
+    def is_being_served(self, round_number: int) -> bool:
+        """Return whether a slow neighbour is still reading this round."""
+        oldest_time = get_time() - self.retention_seconds
+        self._served_times = {
+            number: time for number, time in self._served_times.items() if time > oldest_time
+        }
+        return round_number in self._served_times
+
+    def release_buffers(self, newest: ModelKey) -> None:
+        """Keep only the delta newest, and the other one that a slow neighbour has read last.
+
+        The reader of any further delta turns to the latest model, which is served from the disk.
+        """
+        oldest_time = get_time() - self.retention_seconds
+        read_times = {
+            key: time
+            for key, time in self._delta_read_times.items()
+            if key in self.buffers and time > oldest_time
+        }
+        last_read = max(read_times.keys() - {newest}, key=lambda key: (read_times[key], key), default=None)
+        self._delta_read_times = read_times
+        self.buffers = {
+            key: buffer
+            for key, buffer in self.buffers.items()
+            if buffer.is_delta and key in (newest, last_read)
+        }
+        if self._shard and self._shard[0] < newest[0] and not self.is_being_served(self._shard[0]):
+            self._shard = None
+
+    def schedule_advert(self) -> None:
+        self._advert_timer.schedule(PARTIAL_ADVERT_DELAY)
+
+    def advertise(self) -> None:
+        latest_round = self._context.ledger.round
+        rounds = {self.held_round, *range(latest_round + 1 - ADVERTISED_ROUND_COUNT, latest_round + 2)}
+        rounds.update(number for number in list(self._served_times) if self.is_being_served(number))
+        models: dict[ModelKey, bytes | None] = {
+            key: None if buffer.is_complete else encode_bitmap(buffer.chunks)
+            for key, buffer in self.buffers.items()
+            if buffer.chunks
+        }
+        for round_number in sorted(rounds):
+            for sha256 in self._store.list_models(round_number):
+                models[round_number, sha256] = None
+        self._adverts.publish(models)
+
+    def correct_adverts(self) -> None:
+        """Tell every neighbour at once what is no longer offered."""
+        self.advertise()
+        self._adverts.repeat_advert()
+
+    def _read_memory(self, request: ReadModel) -> Buffer | None:
+        buffer = self.buffers.get((request.round, request.sha256))
+        if buffer and (data := buffer.read(request)) is not None:
+            return data
+        if request.is_delta and self._shard and self._shard[0] == request.round:
+            _, offset, shard = self._shard
+            if offset <= request.offset <= offset + len(shard) - request.size:
+                return memoryview(shard)[request.offset - offset :][: request.size]
+        return None
+
+    async def _serve_chunks(self, sender: int, request: ReadModel, payload: Buffer) -> Reply:
+        if (data := self._read_memory(request)) is None:
+            if not self._store.has_model(request.round, request.sha256):
+                self.correct_adverts()
+                raise RefusedError(f"these chunks of round {request.round} are not here")
+            self._store.check_responsive()
+            data = await self._store.read_model_range(
+                request.round, request.sha256, request.offset, request.size
+            )
+        if request.round < self.held_round or request.is_behind:
+            self._served_times[request.round] = get_time()
+            if request.is_delta:
+                self._delta_read_times[request.round, request.sha256] = get_time()
+        self.catch_up_served_bytes += len(data) * request.is_catch_up
+        return True, data

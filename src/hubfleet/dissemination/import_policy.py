@@ -1,0 +1,264 @@
+"""Which neighbours a download may use, so that a chunk crosses a site's link once. No I/O.
+
+The peers of a site are ranked anew for each round, gateways first. The first one imports from other sites at
+once, and the rest take the chunks over the LAN. A peer that gets nothing over the LAN for a time that grows with
+its rank imports too, and one that gets nothing at all uses any neighbour. So nothing depends on one peer.
+"""
+
+import functools
+import heapq
+import math
+import operator
+import random
+from collections.abc import Collection, Iterator, Sequence
+
+from hubfleet.dissemination.target import Target
+from hubfleet.ledger.bitmap import has_bit
+from hubfleet.ledger.ranking import shuffle_peers
+from hubfleet.ledger.roster import Member, Roster, Settings
+from hubfleet.overlay.gateways import select_gateways
+
+IMPORT_FAN_OUT = 3
+MAX_IMPORT_FAN_OUT = 12  # Where few sites are fast.
+STARVATION_STEP_COUNT = 4
+CATCH_UP_DELAY_HEARTBEATS = 0.5  # After a start, the links inside the site may come up last.
+FAST_SOURCE_SECONDS = 15.0
+"""A source is fast if it can send the model in this time, or can fill the site's downlink."""
+SOURCE_DRAW_COUNT = 32
+
+
+def _rank_site(peer_ids: Sequence[int], round_number: int, live_peers: int) -> list[int]:
+    """Return the importer of round_number first. Peers that missed the liveness check rank last."""
+    gateways = select_gateways(peer_ids, live_peers)
+    return sorted(
+        shuffle_peers(peer_ids, round_number),
+        key=lambda peer_id: (not has_bit(live_peers, peer_id), peer_id not in gateways),
+    )
+
+
+def find_importer(site_peer_ids: Sequence[int], round_number: int, live_peers: int) -> int:
+    return _rank_site(select_gateways(site_peer_ids, live_peers), round_number, live_peers)[0]
+
+
+def list_predecessors(roster: Roster, member: Member, round_number: int, live_peers: int) -> list[int]:
+    """Return the peers that rank before member in its site."""
+    peer_ids = list(dict.fromkeys((*roster.by_site.get(member.site, ()), member.id)))
+    ranked = _rank_site(peer_ids, round_number, live_peers)
+    return ranked[: ranked.index(member.id)]
+
+
+def get_site_rank(roster: Roster, member: Member, round_number: int, live_peers: int) -> int:
+    return len(list_predecessors(roster, member, round_number, live_peers))
+
+
+def find_upstream(roster: Roster, member: Member, target: Target) -> int | None:
+    """Return the peer that member, the importer of target, should have a link to.
+
+    Random links sometimes leave a hub's site without a neighbour that imports, and the whole fleet then waits
+    for the second rank. So the importers form a forest below the hubs, the fastest uplinks first.
+    """
+    roots = {hub.site: hub for hub in map(roster.by_id.get, target.hubs) if hub}
+    if not roots or member.site in roots:
+        return None
+    sites = {
+        peer_ids[0]: peer_ids
+        for site, peer_ids in roster.by_site.items()
+        if site not in roots and any(has_bit(target.live_peers, peer_id) for peer_id in peer_ids)
+    }
+    order = sorted(
+        (roster.by_id[peer_id] for peer_id in shuffle_peers(sites, target.round)),
+        key=lambda first_member: -first_member.uplink_bytes_per_second,
+    )
+    for child, parent in zip(order, _iterate_parents(roster, [*roots.values()], order), strict=True):
+        if member.id in sites[child.id]:
+            return (
+                find_importer(sites[parent.id], target.round, target.live_peers)
+                if parent.id in sites
+                else parent.id
+            )
+    return None
+
+
+def _iterate_parents(roster: Roster, roots: Sequence[Member], order: Sequence[Member]) -> Iterator[Member]:
+    """Yield the parent of each member of order, which has one per site.
+
+    Each group of IMPORT_FAN_OUT sites gets the root or earlier site that would have the most uplink per child. Slow
+    sources come last, since they are asked only after a stall. Equal rates give a balanced forest.
+    """
+    members = [*roots, *order]
+    candidates: list[tuple[bool, float, int, int]] = []
+
+    def add_candidate(index: int, child_count: int) -> None:
+        if child_count <= MAX_IMPORT_FAN_OUT:
+            load = child_count / members[index].uplink_bytes_per_second
+            heapq.heappush(candidates, (roster.is_slow_source(members[index].id), load, index, child_count))
+
+    for index in range(len(roots)):
+        add_candidate(index, IMPORT_FAN_OUT)
+    for index in range(len(order)):
+        if index % IMPORT_FAN_OUT == 0:
+            _, _, parent_index, child_count = heapq.heappop(candidates)
+            add_candidate(parent_index, child_count + IMPORT_FAN_OUT)
+        add_candidate(len(roots) + index, IMPORT_FAN_OUT)
+        yield members[parent_index]
+
+
+class ImportPolicy:
+    def __init__(
+        self,
+        roster: Roster,
+        settings: Settings,
+        member: Member,
+        target: Target,
+        is_catch_up: bool,
+        is_behind: bool = False,
+    ) -> None:
+        self._roster = roster
+        self._failure_timeout = settings.failure_timeout
+        self._site_peers = frozenset(roster.by_site.get(member.site, ()))
+        hubs = self._site_peers.intersection(
+            target.hubs if target.parent else ()
+        )  # A hub imports for its site.
+        # With short rounds, each one would add an importer before the first has a chunk of a whole model to share.
+        rank_round = 0 if is_behind else target.round
+        self.predecessors = (
+            []
+            if member.id in hubs
+            else [*sorted(hubs)[:1], *list_predecessors(roster, member, rank_round, target.live_peers)]
+        )
+        self.stopped_predecessor_count = 0
+        """How many of predecessors have not answered the latest probe. They do not count towards the rank."""
+        self.is_importer = not self.predecessors
+        self.has_only_path = False
+        """Whether the peers ranked before this one may be unable to import for it."""
+        self.needs_spare_source = False
+        """Whether one fast source is not enough, since it may be congested. The first chunk or dial clears it."""
+        self.lacks_fast_source = False
+        """Whether find_new_source has failed, so that the avoided peers may be the only fast sources (promise P4)."""
+        heartbeat_interval = settings.catch_up_heartbeat_interval
+        self.step_seconds = (
+            heartbeat_interval + 4 * target.manifest.chunk_size / member.downlink_bytes_per_second
+        )
+        self._site_delta_chunks = 0
+        awaits_site_links = is_catch_up and len(self._site_peers) > 1
+        self._first_delay = CATCH_UP_DELAY_HEARTBEATS * heartbeat_interval * awaits_site_links
+        self._downlink_rate = member.downlink_bytes_per_second
+        self._fast_rate = min(self._downlink_rate, target.manifest.size / FAST_SOURCE_SECONDS)
+        self._chunk_count = len(target.manifest.chunk_digests)
+        self._live_peers = target.live_peers
+        self._dial_delay = CATCH_UP_DELAY_HEARTBEATS * heartbeat_interval
+        self._supplied_time = math.inf
+        self._offer_time = math.inf
+        self._local_chunks = 0
+        self._is_stalled = False
+        self._local_progress_time = self._progress_time = -math.inf
+
+    @property
+    def _import_delay(self) -> float:
+        rank = max(len(self.predecessors) - self.stopped_predecessor_count, bool(self._site_delta_chunks))
+        return self.step_seconds * math.log2(1 + (min(rank, 1) if self.has_only_path else rank))
+
+    def is_site_idle(self, now: float) -> bool:
+        """Return whether another site offers chunks, and this site has supplied none for _dial_delay."""
+        return now - max(self._offer_time, self._local_progress_time) >= self._dial_delay
+
+    def note_site_delta(self, chunks: int, now: float) -> None:
+        """Wait for the site's import of the delta, of which it has chunks. Its importer will then offer the model."""
+        if chunks & ~self._site_delta_chunks:
+            self._local_progress_time = self._progress_time = self._supplied_time = now
+        self._site_delta_chunks = chunks
+
+    def skip_first_delay(self) -> None:
+        """Call this if the peer has run for some rounds, so that the links inside its site are up."""
+        self._first_delay = 0.0
+
+    def continue_delays(self, abandoned: "ImportPolicy") -> None:
+        """Count the delays from an abandoned download, since rounds may be shorter than they are (promise P4)."""
+        self._offer_time = abandoned._offer_time
+        self._local_progress_time = abandoned._local_progress_time
+        self._progress_time = abandoned._progress_time
+
+    def is_starved(self, now: float) -> bool:
+        """Return whether no chunk has arrived for much longer than the site's link needs for one."""
+        timeout = self._failure_timeout + STARVATION_STEP_COUNT * self.step_seconds
+        return now - self._progress_time > timeout
+
+    def note_progress(self, source: int, now: float) -> None:
+        self._progress_time, self.needs_spare_source = now, False
+        if source in self._site_peers:
+            self._local_progress_time = now
+
+    def note_recovered_source(self, source: int) -> None:
+        """End the stall if source, which had timed out, fills the downlink: slow sources would only displace it."""
+        if self.get_rate(source) >= self._downlink_rate and source not in self._site_peers:
+            self._is_stalled = False
+
+    def get_rate(self, source: int) -> float:
+        """Return the bytes per second that the roster's link rates allow from source."""
+        member = self._roster.by_id.get(source)
+        return min(self._downlink_rate, member.uplink_bytes_per_second if member else math.inf)
+
+    def _is_preferred(self, source: int, avoided: Collection[int]) -> bool:
+        """Return whether a source in another site is used before a stall."""
+        return source not in avoided and not self._roster.is_slow_source(source)
+
+    def find_new_source(
+        self, sources: dict[int, int], missing: int, avoided: Collection[int], now: float, rng: random.Random
+    ) -> int | None:
+        """Return a fast peer of another site to link to, if no fast neighbour has offered a chunk for a while.
+
+        Call it once the round is committed. All of a returning peer's few links may lead to slow sites.
+        """
+
+        def is_fast(peer_id: int) -> bool:
+            return self.get_rate(peer_id) >= self._fast_rate and self._is_preferred(peer_id, avoided)
+
+        suppliers = [peer_id for peer_id, chunks in sources.items() if chunks & missing]
+        fast_count = sum(map(is_fast, suppliers))
+        is_supplied = fast_count > self.needs_spare_source or not self._site_peers.isdisjoint(suppliers)
+        if self._supplied_time == math.inf or is_supplied:
+            self._supplied_time = now
+        if now - self._supplied_time < self._dial_delay + self._import_delay:
+            return None
+        self._supplied_time, self.needs_spare_source = now, False
+        for member in rng.choices(self._roster.members, k=SOURCE_DRAW_COUNT):
+            is_new = member.id not in self._site_peers and member.id not in sources
+            if is_new and has_bit(self._live_peers, member.id) and is_fast(member.id):
+                return member.id
+        self.lacks_fast_source |= fast_count == 0
+        return None
+
+    def split_sources(
+        self, sources: dict[int, int], missing: int, avoided: Collection[int], now: float
+    ) -> tuple[dict[int, int], dict[int, int]]:
+        """Return the chunks to take from each neighbour in the site, and from each one outside it."""
+        local = {peer_id: chunks for peer_id, chunks in sources.items() if peer_id in self._site_peers}
+        remote = {
+            peer_id: chunks
+            for peer_id, chunks in sources.items()
+            if peer_id not in local and chunks & missing
+        }
+        local_chunks = functools.reduce(operator.or_, local.values(), 0)
+        if local_chunks & missing & ~self._local_chunks:
+            # Otherwise two importers that request the same chunks would never get one from each other.
+            self._local_progress_time = now
+        self._local_chunks |= local_chunks
+        if remote:
+            self._offer_time = min(self._offer_time, now + self._first_delay)
+        elif len(local) == len(sources) and missing.bit_count() < self._chunk_count:
+            # The time of an outage is no evidence against the importer or the fast sources.
+            self._offer_time = math.inf
+        if now - max(self._offer_time, self._local_progress_time) < self._import_delay:
+            self._is_stalled = False
+            return local, {}
+        stall_timeout = self._import_delay + 1.5 * self.step_seconds
+        self._is_stalled |= now - max(self._offer_time, self._progress_time) >= stall_timeout
+        if self._is_stalled:
+            return local, remote
+        missing &= ~local_chunks
+        remote = {
+            peer_id: chunks & missing
+            for peer_id, chunks in remote.items()
+            if self._is_preferred(peer_id, avoided)
+        }
+        return local, remote

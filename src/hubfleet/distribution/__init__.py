@@ -1,1 +1,0 @@
-"""Epidemic dissemination of models, and the archive of saved rounds."""

@@ -1,0 +1,1 @@
+"""The bootstrap of a fleet, and the signed changes of its roster."""

@@ -1,0 +1,1 @@
+"""The detection of forks, and the recovery from a fork or a lost majority."""

@@ -1,0 +1,64 @@
+"""Asks the members for a report, for the commands that treat a member without one as absent."""
+
+from collections.abc import Awaitable, Callable, Collection
+from typing import TypeVar
+
+from hubfleet.context import PeerContext
+from hubfleet.errors import ConflictError
+from hubfleet.runtime.tasks import collect_responses, get_time
+from hubfleet.runtime.text import format_list
+from hubfleet.transport.admission import DENIAL_SECONDS
+
+MAX_CONCURRENT_REQUESTS = 256
+
+ReportT = TypeVar("ReportT")
+
+
+async def poll_members(
+    context: PeerContext,
+    peer_ids: Collection[int],
+    fetch_report: Callable[[int], Awaitable[ReportT]],
+    attempt_count: int,
+    retry_delay: float = 0.0,
+) -> tuple[dict[int, ReportT], set[int]]:
+    """Return the reports, and the members that sent none although they completed a handshake meanwhile."""
+    start_time = get_time()
+    reports = await collect_responses(
+        peer_ids, fetch_report, MAX_CONCURRENT_REQUESTS, attempt_count, retry_delay
+    )
+    handshake_times = context.messenger.admission.handshake_times
+    running = [
+        peer_id
+        for peer_id in peer_ids
+        if peer_id not in reports and peer_id in handshake_times and handshake_times[peer_id] >= start_time
+    ]
+    # A member may have started after the last attempt.
+    reports |= await collect_responses(running, fetch_report, MAX_CONCURRENT_REQUESTS)
+    return reports, set(running).difference(reports)
+
+
+def check_roster_is_current(context: PeerContext) -> None:
+    """Raise ConflictError if a running peer has a later roster, and so a later history."""
+    admission = context.messenger.admission
+    if unknown_ids := admission.list_unknown_peers():
+        evidence = f"the peer id {min(unknown_ids)} runs, and is not in this peer's roster"
+    elif not (evidence := admission.denial_reason or ""):
+        return
+    raise ConflictError(
+        f"a running peer has a later roster ({evidence}), and continuing without it could fork the history; "
+        f"ask that peer instead, or stop it and wait {DENIAL_SECONDS:g} s if its history is to be abandoned"
+    )
+
+
+def check_all_running_answered(context: PeerContext, unanswered: Collection[int]) -> None:
+    """Raise ConflictError if unanswered has a member, since it may hold a later history."""
+    if unanswered:
+        cause = (
+            context.messenger.admission.denial_reason
+            or "they may run another release, or their disks hang or refuse writes"
+        )
+        raise ConflictError(
+            f"these members are running, but sent this peer no report ({cause}): "
+            f"{format_list(sorted(context.roster.list_names(unanswered)))}; continuing without them could fork "
+            "the history, so ask one of them instead, or stop them if their stores are lost or to be abandoned"
+        )

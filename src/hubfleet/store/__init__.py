@@ -1,0 +1,1 @@
+"""The records and models on this peer's disk."""

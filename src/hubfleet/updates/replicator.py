@@ -1,0 +1,158 @@
+"""Keeps a second copy of each of this peer's unsettled updates on a live peer, which also relays it."""
+
+import asyncio
+import itertools
+import math
+from functools import partial
+
+import msgspec
+
+from hubfleet.aggregation.authorship import sign_update
+from hubfleet.aggregation.replica_client import HolderClient
+from hubfleet.aggregation.routes import STANDBY_COUNT, Routes
+from hubfleet.aggregation.transfer import Transfers
+from hubfleet.aggregation.vector_store import Entry, Vector, VectorKind, VectorStore
+from hubfleet.context import PeerContext
+from hubfleet.overlay.plan import CurrentPlan
+from hubfleet.runtime.tasks import Signal, get_time, run_until_first
+from hubfleet.updates.replica_locator import FAN_OUT_HEARTBEATS
+
+
+class UpdateReplicator:
+    def __init__(
+        self,
+        context: PeerContext,
+        current_plan: CurrentPlan,
+        routes: Routes,
+        vector_store: VectorStore,
+        transfers: Transfers,
+        holder_client: HolderClient,
+    ) -> None:
+        self.replicas: dict[Entry, int] = {}
+        """For each own update, the peer that last confirmed a durable copy."""
+        self._confirmed_times: dict[Entry, float] = {}
+        self.changed = Signal(vector_store.changed, context.roster_changed)
+        self._context = context
+        self._current_plan = current_plan
+        self._routes = routes
+        self._vector_store = vector_store
+        self._transfers = transfers
+        self._holder_client = holder_client
+
+    def list_own(self) -> list[Entry]:
+        """Return this peer's unsettled updates, including those that are still being written."""
+        return [
+            entry
+            for entry in self._vector_store.entries.values()
+            if entry.kind == VectorKind.UPDATE and entry.manifest.updates[0].peer == self._context.peer_id
+        ]
+
+    def has_second_copy(self, entry: Entry) -> bool:
+        """Return whether a permitted holder has confirmed entry, and no repeated offer has failed since."""
+        return entry in self._confirmed_times and self._routes.may_hold_other_copy(self.replicas[entry])
+
+    def is_in_transit(self, entry: Entry) -> bool:
+        """Return whether an own update may still be on its way through the site's tree.
+
+        After failures it may have taken another route, and a relay must not wait for it for long.
+        """
+        if entry not in self._confirmed_times:
+            return True
+        lan_seconds = 2 * self._transfers.estimate_lan_seconds()
+        is_recent = get_time() - self._confirmed_times[entry] < self._context.heartbeat_interval + lan_seconds
+        return is_recent and self._context.is_in_site(self.replicas[entry])
+
+    def get_progress_time(self, entry: Entry) -> float:
+        """Return when a copy of entry last made progress."""
+        return self._transfers.copy_progress_times.get(entry, -math.inf)
+
+    async def run(self) -> None:
+        tasks: dict[Entry, asyncio.Task[None]] = {}
+        while True:
+            for entry in [item for item in tasks if not self._vector_store.contains(item)]:
+                tasks.pop(entry).cancel()
+                self.replicas.pop(entry, None)
+                self._confirmed_times.pop(entry, None)
+            for entry in self.list_own():
+                if entry.is_complete and entry not in tasks:
+                    tasks[entry] = self._context.tasks.spawn(self._keep_copy(entry))
+            await self._vector_store.changed.wait()
+
+    async def _keep_copy(self, entry: Entry) -> None:
+        context = self._context
+        signature = sign_update(context.keyring, entry.manifest.updates[0])
+        entry.manifest = msgspec.structs.replace(entry.manifest, signatures=(signature,))
+        if len(context.site_peer_ids) == 1 or context.settings.has_remote_acknowledgement:
+            # The copy leaves the site, and a hub can take it without a further hop.
+            await self._current_plan.changed.wait_until(
+                lambda: self._current_plan.plan, context.heartbeat_interval
+            )
+        for attempt in itertools.count():
+            while entry.is_unreadable:
+                await asyncio.sleep(context.heartbeat_interval)
+            holders = self._routes.list_holders(entry.manifest.base_round, entry in self.replicas)
+            have_all_failed = self._routes.get_skipped().issuperset(holders)
+            if attempt and holders:
+                holders = await self._prefer_responsive_holders(entry, holders)
+                holders = await self._holder_client.prefer_partial_holder(entry, holders)
+            is_kept = bool(holders) and await self._keep_copy_on(entry, holders)
+            if not is_kept and have_all_failed and (hubs := self._list_other_hubs()):
+                # A neighbour that cannot store the copy can still forward it.
+                is_kept = await self._keep_copy_on(entry, [hubs[attempt % len(hubs)]], may_forward=True)
+            if not is_kept and have_all_failed and context.settings.has_remote_acknowledgement:
+                # This site may be a quorum by itself. A copy on a relay acknowledges nothing, but reaches the hubs.
+                tree = self._routes.get_tree(entry.manifest.base_round)
+                if relays := tree.list_holders(self._routes.get_skipped()):
+                    await self._keep_copy_on(entry, relays)
+            if not is_kept:
+                await asyncio.sleep(
+                    context.heartbeat_interval / 100 if holders else context.heartbeat_interval / 4
+                )
+            elif entry.pending_rewrite:  # ReplicaRepair makes a further copy once the offers have stopped.
+                await asyncio.sleep(context.settings.failure_timeout + context.heartbeat_interval)
+
+    def _list_other_hubs(self) -> list[int]:
+        plan = self._current_plan.plan
+        hubs = filter(self._routes.may_hold_other_copy, plan.hubs if plan else ())
+        return [hub for hub in hubs if hub != self._context.peer_id]
+
+    async def _prefer_responsive_holders(self, entry: Entry, holders: list[int]) -> list[int]:
+        """Return holders, or the peers that answer if the first is silent. Its whole site may have lost power."""
+        context, probe_peer = self._context, partial(self._holder_client.probe_peer, entry)
+        first_probe = context.tasks.spawn(probe_peer(holders[0]))
+        await asyncio.wait([first_probe], timeout=FAN_OUT_HEARTBEATS * context.heartbeat_interval)
+        if first_probe.done():
+            return holders
+        skipped = {context.peer_id, *self._routes.get_skipped()}
+        order = filter(
+            self._routes.may_hold_other_copy, self._routes.get_tree(entry.manifest.base_round).order
+        )
+        site = [item for item in order if item not in skipped and item not in holders][:STANDBY_COUNT]
+        probes = {
+            item: first_probe if item == holders[0] else context.tasks.spawn(probe_peer(item))
+            for item in sorted(dict.fromkeys(holders + site), key=lambda item: not context.is_in_site(item))
+        }
+        await asyncio.wait(probes.values(), timeout=context.settings.request_timeout)
+        return [item for item, probe in probes.items() if probe.done() and probe.result()] or holders
+
+    async def _keep_copy_on(self, entry: Entry, holders: list[int], may_forward: bool = False) -> bool:
+        """Repeat the offer for as long as one of holders confirms it. Return whether it ever did."""
+
+        def on_delivered(holder: int) -> None:
+            if entry not in self._confirmed_times:
+                self.replicas[entry], self._confirmed_times[entry] = holder, get_time()
+                entry.other_holder = holder
+                self.changed.notify()
+
+        async def repeat_offer() -> None:
+            await self._holder_client.keep_vector(
+                Vector.from_entries([entry]), VectorKind.UPDATE, holders, on_delivered, may_forward
+            )
+
+        def must_stop() -> bool:
+            """An offer tells the holder that this peer has the other copy, so that it makes no further one."""
+            is_insufficient = bool(entry.pending_rewrite) or not self.has_second_copy(entry)
+            return entry.is_unreadable or (is_insufficient and entry in self._confirmed_times)
+
+        await run_until_first(repeat_offer(), self.changed.wait_until(must_stop))
+        return self._confirmed_times.pop(entry, None) is not None

@@ -1,0 +1,157 @@
+"""Accepts this peer's updates, and derives the state of any update from the records."""
+
+import math
+
+from hubfleet.aggregation.manifest import (
+    MAX_METRIC_COUNT,
+    MAX_METRIC_NAME_LENGTH,
+    Manifest,
+    Metrics,
+    Norms,
+    compute_update_digest,
+)
+from hubfleet.aggregation.vector_store import Entry, VectorKind, VectorStore
+from hubfleet.codec.checksum import Checksum
+from hubfleet.context import PeerContext
+from hubfleet.errors import ConflictError, InvalidUpdateError, NotFoundError, UnavailableError
+from hubfleet.ledger.record import LOST_REASON, MAX_SAMPLE_COUNT, Update, parse_update_key
+from hubfleet.model.layout import Layout
+from hubfleet.runtime.buffers import Buffer, compute_block_digests
+from hubfleet.runtime.tasks import get_time
+from hubfleet.updates.drain import UpdateDrain
+from hubfleet.updates.outcomes import UpdateOutcomes
+from hubfleet.updates.pending_keys import PendingKeys
+from hubfleet.updates.replica_locator import ReplicaLocator
+from hubfleet.updates.replicator import UpdateReplicator
+from hubfleet.views import UpdateView
+
+ACKNOWLEDGE_TIMEOUT_FACTOR = 3  # In request timeouts, plus the time to copy one update over the uplink.
+MAX_RENEWAL_COUNT = 2  # Of that timeout, while the copy makes progress.
+
+
+class Updates:
+    def __init__(
+        self,
+        context: PeerContext,
+        layout: Layout,
+        vector_store: VectorStore,
+        replicator: UpdateReplicator,
+        locator: ReplicaLocator,
+        outcomes: UpdateOutcomes,
+        drain: UpdateDrain,
+        pending_keys: PendingKeys,
+    ) -> None:
+        self._context = context
+        self._layout = layout
+        self._vector_store = vector_store
+        self._replicator = replicator
+        self._locator = locator
+        self._outcomes = outcomes
+        self._drain = drain
+        self._pending_keys = pending_keys
+
+    async def submit(self, base_round: int, sample_count: int, vector: Buffer, metrics: Metrics) -> str:
+        """base_round must not be above the ledger's round."""
+        context, geometry = self._context, self._vector_store.geometry
+        _check_numbers(base_round, sample_count, metrics)
+
+        def inspect_vector() -> tuple[Norms, Checksum, list[bytes]]:
+            norms = self._layout.measure_norms(vector)
+            checksum = self._vector_store.projector.compute_checksum(vector)
+            return norms, checksum, compute_block_digests(vector, geometry.block_size)
+
+        norms, checksum, digests = await context.disk.run(inspect_vector)
+        update = Update(
+            context.peer_id, base_round, sample_count, compute_update_digest(digests, sample_count)
+        )
+        if context.ledger.settled.is_open(update.key):
+            await self._pending_keys.wait_for_state_file(base_round)
+        if context.ledger.settled.is_open(update.key):
+            self._check_pending(update)
+            entry = self._vector_store.open_entry(
+                Manifest.from_update(update, metrics, norms, checksum), VectorKind.UPDATE
+            )
+            try:
+                await self._vector_store.write(entry, geometry.blocks, vector, digests)
+            except OSError as error:
+                if context.ledger.settled.is_open(update.key):
+                    raise UnavailableError(f"cannot write the update to disk: {error}") from error
+            del vector
+            if await self._wait_for_replica(entry):
+                self._check_drain(is_new=False)  # A denial may have arrived during the wait.
+                return update.id
+        outcome = await self._outcomes.find_outcome(update.id, update.key)
+        if outcome.reason == "superseded":
+            raise ConflictError(f"another update for base round {base_round} is already settled")
+        if outcome.reason == "expired":
+            raise InvalidUpdateError(f"base_round {base_round} has expired")
+        if outcome.reason == LOST_REASON:
+            raise InvalidUpdateError(f"the update for base_round {base_round} was rejected as lost")
+        return update.id
+
+    def _check_pending(self, update: Update) -> None:
+        """Raise unless update repeats a pending update, or this peer can take a new one."""
+        pending = {
+            entry.manifest.base_round: entry.manifest.updates[0] for entry in self._replicator.list_own()
+        }
+        has_other_file = any(item != update.id for item in self._vector_store.list_unloaded_ids(update.key))
+        if has_other_file or pending.get(update.base_round, update) != update:
+            raise ConflictError(f"another update for base round {update.base_round} is already pending")
+        self._check_drain(is_new=update.base_round not in pending)
+        self._pending_keys.check_new_key(update.base_round)
+
+    def _check_drain(self, is_new: bool) -> None:
+        if self._drain.may_be_locked_out or (is_new and self._drain.is_active):
+            raise UnavailableError(
+                "an operator is removing this peer, or it was locked out, so it acknowledges no new update"
+            )
+
+    async def _wait_for_replica(self, entry: Entry) -> bool:
+        """Return True once a second peer has entry on disk, or False once its key is settled."""
+        context, replicator = self._context, self._replicator
+        copy_seconds = self._vector_store.geometry.vector_size / context.member.uplink_bytes_per_second
+        timeout = ACKNOWLEDGE_TIMEOUT_FACTOR * context.settings.request_timeout
+        deadline = get_time() + timeout + 2 * copy_seconds
+        hard_deadline = deadline + MAX_RENEWAL_COUNT * timeout
+        while get_time() < deadline and not await replicator.changed.wait_until(
+            lambda: replicator.has_second_copy(entry) or not self._vector_store.contains(entry),
+            deadline - get_time(),
+        ):
+            # The stated rate may be missing, and other transfers share the links of both peers.
+            deadline = min(hard_deadline, replicator.get_progress_time(entry) + timeout)
+        if not self._vector_store.is_open(entry.manifest):
+            return False
+        if not replicator.has_second_copy(entry):
+            is_remote = context.settings.has_remote_acknowledgement
+            holder = "peer of another site (--acknowledgement remote)" if is_remote else "second peer"
+            raise UnavailableError(f"no {holder} has stored the update yet; a retry is safe")
+        return True
+
+    async def get_state(self, update_id: str) -> UpdateView:
+        ledger, key = self._context.ledger, parse_update_key(update_id)
+        if key is None or key[0] not in ledger.roster.all_by_id:
+            raise NotFoundError("no update can have this id")
+        if ledger.settled.is_open(key):
+            holder_ids, is_lost = await self._locator.find_holders(update_id, key)
+            if self._context.ledger.settled.is_open(key):
+                holders = self._context.roster.list_names(holder_ids)
+                return UpdateView(self._context.ledger.round, "deferred", holders=holders, is_lost=is_lost)
+        return await self._outcomes.find_outcome(update_id, key)
+
+
+def _check_numbers(base_round: int, sample_count: int, metrics: Metrics) -> None:
+    if not 1 <= sample_count <= MAX_SAMPLE_COUNT:
+        raise InvalidUpdateError(f"sample_count must be from 1 to {MAX_SAMPLE_COUNT}, not {sample_count}")
+    if base_round < 0:
+        raise InvalidUpdateError(f"base_round must not be negative, not {base_round}")
+    if len(metrics) > MAX_METRIC_COUNT:
+        raise InvalidUpdateError(f"an update can have {MAX_METRIC_COUNT} metrics, not {len(metrics)}")
+    for name, metric in metrics.items():
+        value = metric[0] if isinstance(metric, tuple) else metric
+        if len(name) > MAX_METRIC_NAME_LENGTH or not name.isprintable():
+            raise InvalidUpdateError(
+                f"a metric name must be at most {MAX_METRIC_NAME_LENGTH} printable characters, "
+                f"unlike {name[: 2 * MAX_METRIC_NAME_LENGTH]!r}"
+            )
+        if not math.isfinite(value):
+            raise InvalidUpdateError(f"metric {name!r} must be finite, not {value}")
