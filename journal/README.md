@@ -417,6 +417,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Independent test of the order of recoveries](independent-test-of-epochs.md)
 - [Independent test of the symbols](independent-test-of-symbols.md)
 - [Model check of the commit protocol](model-check.md)
+- [One job per package, and standard names](package-layout.md)
 - [One set of checks for the testbed and the promise check](shared-checkers.md)
 - [Rare failures of two cluster tests](rare-cluster-failures.md)
 - [Review of the checks that changed after 782c75e](review-of-changed-checks.md)

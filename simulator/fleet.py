@@ -158,7 +158,7 @@ class Fleet:
         """Return the running hosts that report role: "coordinator", "hub" or "relay"."""
         return [host for host in self.hosts if host.is_responsive and role in host.get_status().roles]
 
-    def list_round_holders(self, round_number: int) -> list[Host]:
+    def list_round_replicas(self, round_number: int) -> list[Host]:
         """Return the hosts with a durable, intact record and model of the saved round round_number."""
         model_hash = self.history.reports[round_number].model_hash
         return [

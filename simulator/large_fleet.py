@@ -12,7 +12,7 @@ from typing import Any, Self, TextIO
 from unittest import mock
 
 from hubfleet.aggregation import manifest, transfer
-from hubfleet.archive.placement import Placement
+from hubfleet.archive.placement import ReplicaPlacement
 from hubfleet.coordinator import round_timing
 from hubfleet.ledger import ranking
 from hubfleet.ledger.ledger import Ledger
@@ -74,7 +74,7 @@ def share_immutable_values() -> Iterator[None]:
     """Compute once, for all peers, the pure functions whose cost and result are O(peers)."""
     shuffle_tuple = lru_cache(maxsize=4096)(ranking.shuffle_peers)
     decode = lru_cache(maxsize=SHARED_RECORD_COUNT)(EncodedRecord.decode)
-    advance, set_roster = Ledger.advance, Placement.set_roster
+    advance, set_roster = Ledger.advance, ReplicaPlacement.set_roster
     ledgers: dict[tuple[bytes, bytes], Ledger] = {}
     placements: dict[bytes, dict[str, Any]] = {}
 
@@ -89,7 +89,7 @@ def share_immutable_values() -> Iterator[None]:
                 del ledgers[next(iter(ledgers))]
         return dataclasses.replace(ledgers[key], commit=commit)
 
-    def set_roster_once(placement: Placement, roster: Roster) -> None:
+    def set_roster_once(placement: ReplicaPlacement, roster: Roster) -> None:
         if roster.digest not in placements:
             set_roster(placement, roster)
             placements[roster.digest] = dict(vars(placement))
@@ -99,7 +99,7 @@ def share_immutable_values() -> Iterator[None]:
         _replace_global(stack, ranking, "shuffle_peers", shuffle_peers)
         stack.enter_context(mock.patch.object(EncodedRecord, "decode", staticmethod(decode)))
         stack.enter_context(mock.patch.object(Ledger, "advance", advance_once))
-        stack.enter_context(mock.patch.object(Placement, "set_roster", set_roster_once))
+        stack.enter_context(mock.patch.object(ReplicaPlacement, "set_roster", set_roster_once))
         yield
 
 

@@ -1,4 +1,4 @@
-"""The holder of the admin key: signs changes, submits them, and follows what the fleet commits."""
+"""The replica of the admin key: signs changes, submits them, and follows what the fleet commits."""
 
 import dataclasses
 from collections.abc import Callable, Iterable
@@ -39,9 +39,9 @@ class Request:
 async def send_start_order(peer: Peer, is_confirmed: Callable[[], bool] = lambda: True) -> None:
     """Do what `hubfleet start` does. is_confirmed is asked between the survey and the order."""
     await peer.wait_for_start()
-    recovery_status = await peer.founding.collect_start_status()
+    recovery_status = await peer.bootstrap.collect_start_status()
     if recovery_status.process_ids and is_confirmed():
-        await peer.founding.found_fleet(sign_start_order(recovery_status, sign_as_admin))
+        await peer.bootstrap.bootstrap_fleet(sign_start_order(recovery_status, sign_as_admin))
 
 
 class Operator:

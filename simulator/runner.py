@@ -13,20 +13,20 @@ import msgspec
 from simulator.checkers.p5_progress import MAX_COMMIT_GAP_SECONDS
 from simulator.config import FleetConfig, add_spares, generate_config
 from simulator.faults.absences import MAX_ABSENT_ROUND_COUNT, leave_with_updates
-from simulator.faults.changes import ChangeFaults
-from simulator.faults.context import FaultContext
-from simulator.faults.founding import (
-    found_after_window,
-    found_without_minority,
+from simulator.faults.bootstrap import (
+    bootstrap_after_window,
+    bootstrap_without_minority,
     reimage_first_roster,
     shift_wall_clocks,
 )
+from simulator.faults.changes import ChangeFaults
+from simulator.faults.context import FaultContext
 from simulator.faults.injector import FAULT_WEIGHTS, FaultInjector, get_change_weights, get_copy_weights
 from simulator.faults.links import drop_large_frames
 from simulator.faults.restores import erase_majority
 from simulator.faults.retention import RetentionFaults
 from simulator.faults.sites import destroy_site, draw_acknowledgement
-from simulator.faults.symbols import destroy_holders
+from simulator.faults.symbols import destroy_replicas
 from simulator.operator import CHANGE_TIMEOUT_SECONDS
 from simulator.recovery_run import RecoveryRun, generate_recovery_config, has_recoveries
 from simulator.simulation import Simulation
@@ -35,7 +35,7 @@ from simulator.violation import Violation
 CHANGE_PROBABILITY = 0.5
 MAINTENANCE_PROBABILITY = 0.5
 ABSENT_FOUNDER_PROBABILITY = 0.15
-LATE_FOUNDING_PROBABILITY = 0.15
+LATE_BOOTSTRAP_PROBABILITY = 0.15
 REIMAGED_ROSTER_PROBABILITY = 0.05
 ERASED_MAJORITY_PROBABILITY = 0.15
 SMALL_DISK_PROBABILITY = 0.2
@@ -49,7 +49,7 @@ FIRST_ABSENCE_FAULT_SEED = 800_000_000
 FIRST_SITE_FAULT_SEED = 800_000_000
 """Lower seeds lack destroy_site and --acknowledgement remote."""
 FIRST_SYMBOL_FAULT_SEED = 800_000_000
-"""Lower seeds lack destroy_holders."""
+"""Lower seeds lack destroy_replicas."""
 FIRST_CLOCK_FAULT_SEED = 800_000_000
 """Lower seeds lack wrong wall clocks, and the faults that depend on them."""
 
@@ -127,11 +127,11 @@ def run_seed(
             injectors.append(FaultInjector(copy_context, get_copy_weights(changes), fault_names))
         if fault_names or seed >= FIRST_SYMBOL_FAULT_SEED:
             injectors.append(
-                FaultInjector(FaultContext(simulation, "symbols"), {destroy_holders: 1}, fault_names)
+                FaultInjector(FaultContext(simulation, "symbols"), {destroy_replicas: 1}, fault_names)
             )
         if fault_names or seed >= FIRST_CLOCK_FAULT_SEED:
             injector = FaultInjector(FaultContext(simulation, "clocks"), {shift_wall_clocks: 1}, fault_names)
-            injector.start_once(found_after_window, LATE_FOUNDING_PROBABILITY, 0.0)
+            injector.start_once(bootstrap_after_window, LATE_BOOTSTRAP_PROBABILITY, 0.0)
             injector.start_once(reimage_first_roster, REIMAGED_ROSTER_PROBABILITY, 15 * context.round_time)
             injectors.append(injector)
         if fault_names or has_site_faults:
@@ -222,7 +222,7 @@ def _run_phases(
     injectors[0].start(mean_interval=duration / context.rng.choice((4, 8, 16)))
     for injector in injectors[1:]:
         injector.start_faults(mean_interval=duration / 8)
-    injectors[0].start_once(found_without_minority, ABSENT_FOUNDER_PROBABILITY, 0.0)
+    injectors[0].start_once(bootstrap_without_minority, ABSENT_FOUNDER_PROBABILITY, 0.0)
     injectors[0].start_once(erase_majority, ERASED_MAJORITY_PROBABILITY, 0.7 * duration)
     injectors[0].start_once(retention.shrink_disks, SMALL_DISK_PROBABILITY, 0.2 * duration)
     simulation.run_for(duration)

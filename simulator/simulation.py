@@ -72,7 +72,7 @@ class Simulation(Fleet):
         for host in self.hosts:
             host.start()
 
-    def found_fleet(self, via: Host) -> None:
+    def bootstrap_fleet(self, via: Host) -> None:
         """Run `hubfleet start` through via."""
         self.call_peer(via, send_start_order)
 
@@ -151,7 +151,7 @@ class Simulation(Fleet):
         )
         while not self.is_founded and not is_automatic and self.now < deadline:
             with suppress(HubfleetError):
-                self.found_fleet(max(self.hosts, key=lambda host: host.is_intact))
+                self.bootstrap_fleet(max(self.hosts, key=lambda host: host.is_intact))
             self.run_for(self.settings.heartbeat_interval)
 
     def _finish_without_progress(self) -> None:

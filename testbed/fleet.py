@@ -68,7 +68,7 @@ class Fleet(PeerProcesses):
     def create_client(self, name: str, request_timeout: float = 120.0) -> CompatibleClient:
         return CompatibleClient.from_peer_directory(self.get_peer_directory(name), request_timeout)
 
-    def found_fleet(self, name: str) -> None:
+    def bootstrap_fleet(self, name: str) -> None:
         """Run `hubfleet start` through a peer whose API answers. A fleet whose peers all start does not need it."""
         admin_directory = self.directory / "fleet" / "admin"
         options = ["--peer-directory", self.get_peer_directory(name), "--admin-directory", admin_directory]

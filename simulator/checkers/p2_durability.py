@@ -21,13 +21,13 @@ RECENT_ROUND_COUNT = 2
 
 
 class DurabilityChecker(Checker):
-    """A copy that a disk fault destroyed still counts: its holder did store it, and nobody can know yet."""
+    """A copy that a disk fault destroyed still counts: its replica did store it, and nobody can know yet."""
 
     name = "P2"
 
     def __init__(self, fleet: Fleet) -> None:
         super().__init__(fleet)
-        self._known_holders: dict[int, list[Host]] = {}  # Tried first, to avoid a scan of all hosts.
+        self._known_replicas: dict[int, list[Host]] = {}  # Tried first, to avoid a scan of all hosts.
         self._released_rounds: set[int] = set()
         """A copy was deleted for a signed prune. That stands even if another change commits in its place."""
         fleet.remove_callbacks.append(self._check_removal)
@@ -37,10 +37,10 @@ class DurabilityChecker(Checker):
         paths = store.get_model_paths(round_number, self.history.reports[round_number].model_hash)
         for offset, rule in enumerate(("S3", "S1")):  # The roster that decided the round, and the next one.
             roster = self.fleet.membership.get_version(round_number + offset)
-            holders = [host for host in roster.hosts if not host.synced_paths.isdisjoint(paths)]
-            if len(holders) < roster.quorum_size:
+            replicas = [host for host in roster.hosts if not host.synced_paths.isdisjoint(paths)]
+            if len(replicas) < roster.quorum_size:
                 self.report_violation(
-                    f"round {round_number} is reported, but only {holders} ever stored it (rule {rule})"
+                    f"round {round_number} is reported, but only {replicas} ever stored it (rule {rule})"
                 )
 
     def check_model(self, host: Host, view: RoundView, model: Buffer) -> None:
@@ -55,7 +55,7 @@ class DurabilityChecker(Checker):
         for round_number, view in self.history.views.items():
             model_paths = store.get_model_paths(round_number, view.model_hash)
             record_paths = store.get_record_paths(round_number)
-            holders = [
+            replicas = [
                 host
                 for host in self.fleet.hosts
                 if any(map(host.disk.files.find_inode, model_paths))
@@ -67,8 +67,8 @@ class DurabilityChecker(Checker):
                     host for host in self.fleet.hosts if any(map(host.disk.files.find_inode, paths))
                 ]:
                     conditions.append(f"P2: the pruned round {round_number} still has files on {hosts}")
-            elif round_number > 0 and len(holders) < min(ARCHIVE_COPY_COUNT, len(self.fleet.hosts)):
-                conditions.append(f"P2: round {round_number} is stored only on {holders} (rule S9)")
+            elif round_number > 0 and len(replicas) < min(ARCHIVE_COPY_COUNT, len(self.fleet.hosts)):
+                conditions.append(f"P2: round {round_number} is stored only on {replicas} (rule S9)")
         return conditions or self._list_symbol_conditions()
 
     def _list_symbol_conditions(self) -> list[str]:
@@ -131,20 +131,20 @@ class DurabilityChecker(Checker):
         )
 
     def _iterate_hosts(self, round_number: int) -> Iterator[Host]:
-        known = self._known_holders.get(round_number, [])
+        known = self._known_replicas.get(round_number, [])
         return itertools.chain(known, (host for host in self.fleet.all_hosts if host not in known))
 
     def _check_copy_count(self, round_number: int, event: str) -> None:
         model_hash = self.history.reports[round_number].model_hash
         paths = store.get_model_paths(round_number, model_hash)
-        all_holders = (
+        all_replicas = (
             host
             for host in self._iterate_hosts(round_number)
             if not host.destroyed_paths.isdisjoint(paths)
             or store.has_durable_model(host.disk.files, round_number, model_hash)
         )
-        holders = self._known_holders[round_number] = list(itertools.islice(all_holders, MIN_COPY_COUNT))
-        if len(holders) < MIN_COPY_COUNT:
+        replicas = self._known_replicas[round_number] = list(itertools.islice(all_replicas, MIN_COPY_COUNT))
+        if len(replicas) < MIN_COPY_COUNT:
             self.report_violation(
-                f"the model of round {round_number} is durable only on {holders} when {event}"
+                f"the model of round {round_number} is durable only on {replicas} when {event}"
             )

@@ -34,7 +34,7 @@ class Acknowledgement:
     """The hosts that had stored a copy, and their damage_count at the time. -1 if it was destroyed."""
     missed_rounds: tuple[int, ...] = ()
 
-    def list_surviving_holders(self) -> list[Host]:
+    def list_surviving_replicas(self) -> list[Host]:
         return [
             host
             for host, count in self.damage_counts.items()
@@ -132,7 +132,7 @@ class ExactlyOnceChecker(Checker):
                 self.fleet.connectivity.connected_since[host.id] < previous.time
                 and host.reported_round >= round_number - 1
                 and host.is_intact
-                for host in acknowledgement.list_surviving_holders()
+                for host in acknowledgement.list_surviving_replicas()
             )
             is_open = round_number <= self.get_closing_round(acknowledgement.submission)
             if is_reachable and is_open and acknowledgement.time < previous.time:
@@ -202,26 +202,26 @@ class ExactlyOnceChecker(Checker):
 
     def list_pending_conditions(self) -> list[str]:
         return [
-            f"P3: update {update_id}, stored on {holders}, is still not included"
+            f"P3: update {update_id}, stored on {replicas}, is still not included"
             for update_id, acknowledgement in self._unsettled.items()
             if self._get_expected_state(update_id, max(self.history.views, default=0))[0] == "deferred"
-            and (holders := acknowledgement.list_surviving_holders())
+            and (replicas := acknowledgement.list_surviving_replicas())
         ]
 
     def check_outcomes(self) -> None:
         """Check every acknowledged update, once history.views has all rounds."""
         for update_id, acknowledgement in self.acknowledgements.items():
             _, detail = self._get_expected_state(update_id, max(self.history.views))
-            holders = list(acknowledgement.damage_counts)
+            replicas = list(acknowledgement.damage_counts)
             settled_round = (
                 self.included_rounds.get(update_id) or self.rejections.get(update_id, [math.inf])[0]
             )
-            if len(holders) < 2 and settled_round > acknowledgement.decided_round:
+            if len(replicas) < 2 and settled_round > acknowledgement.decided_round:
                 self.report_violation(
-                    f"{update_id} was acknowledged at {acknowledgement.time:.3f} s, stored only on {holders}"
+                    f"{update_id} was acknowledged at {acknowledgement.time:.3f} s, stored only on {replicas}"
                 )
             if detail == "lost":
-                if surviving := acknowledgement.list_surviving_holders():
+                if surviving := acknowledgement.list_surviving_replicas():
                     self.report_violation(
                         f"a record rejects {update_id} as lost, although {surviving} have it"
                     )
@@ -234,7 +234,7 @@ class ExactlyOnceChecker(Checker):
             is_late = min(settled_round, max(self.history.views) + 1) > last_round
             if is_late and detail != "superseded" and len(missed_rounds) > MAX_MISSED_ROUNDS:
                 self.report_violation(
-                    f"{update_id} left the staleness window, although a copy on {holders} was reachable "
+                    f"{update_id} left the staleness window, although a copy on {replicas} was reachable "
                     f"throughout rounds {missed_rounds}"
                 )
 

@@ -16,12 +16,12 @@ class RemoteCopyChecker(Checker):
 
     def __init__(self, fleet: Fleet) -> None:
         super().__init__(fleet)
-        self._holders: defaultdict[str, set[Host]] = defaultdict(set)
+        self._replicas: defaultdict[str, set[Host]] = defaultdict(set)
         fleet.durable_callbacks.append(self._note_copy)
 
     def _note_copy(self, host: Host, path: str) -> None:
         if path.startswith(store.get_update_path("")):
-            self._holders[path].add(host)
+            self._replicas[path].add(host)
 
     def check_acknowledgement(self, host: Host, base_round: int, update_id: str) -> None:
         """The setting and the sites are those of the roster that host knows. A settled update needs no copy."""
@@ -29,8 +29,8 @@ class RemoteCopyChecker(Checker):
         if ledger.roster.settings.has_remote_acknowledgement and ledger.settled.is_open(
             (host.id, base_round)
         ):
-            holders = self._holders[store.get_update_path(update_id)]
-            sites = {ledger.roster.all_by_id.get(item.id, item.member).site for item in holders}
+            replicas = self._replicas[store.get_update_path(update_id)]
+            sites = {ledger.roster.all_by_id.get(item.id, item.member).site for item in replicas}
             if len(sites) < 2:
                 self.report_violation(
                     f"{host} acknowledges {update_id}, which is stored only in sites {sites}"

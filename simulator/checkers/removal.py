@@ -1,4 +1,4 @@
-"""P3 under removals: an update leaves the fleet with its holders only if the operator has accepted that."""
+"""P3 under removals: an update leaves the fleet with its replicas only if the operator has accepted that."""
 
 from simulator import store
 from simulator.checkers.base import Checker
@@ -25,25 +25,25 @@ class RemovalChecker(Checker):
     def _is_lost_by_removal(self, update_id: str, acknowledgement: Acknowledgement) -> bool:
         """A damaged copy is an excuse, unless it was gone before the removal was signed."""
         submission, path = acknowledgement.submission, store.get_update_path(update_id)
-        holders = [host for host in self.fleet.all_hosts if path in host.synced_paths]
-        damaged = [host for host in holders if path in host.destroyed_paths]
-        holders = [host for host in holders if host not in damaged]
-        if any(host.is_enrolled for host in holders) or (damaged and not holders):
+        replicas = [host for host in self.fleet.all_hosts if path in host.synced_paths]
+        damaged = [host for host in replicas if path in host.destroyed_paths]
+        replicas = [host for host in replicas if host not in damaged]
+        if any(host.is_enrolled for host in replicas) or (damaged and not replicas):
             return False
         membership = self.fleet.membership
         removal = next(
             version
             for index, version in enumerate(membership.versions)
-            if all(set(holders).isdisjoint(later.hosts) for later in membership.versions[index:])
+            if all(set(replicas).isdisjoint(later.hosts) for later in membership.versions[index:])
         )
         if any((host, path) not in removal.lost_copies for host in damaged):
             return False
         previous = membership.get_version(removal.first_round - 1)
-        # The refusal names a silent holder itself, and the owner of a copy that its holder cannot read.
+        # The refusal names a silent replica itself, and the owner of a copy that its replica cannot read.
         is_accepted = all(
             host.name in removal.abandoned_owners
             or (host.has_had_hardware_fault and submission.peer in removal.abandoned_owners)
-            for host in holders
+            for host in replicas
             if host in previous.hosts
         )
         return not is_accepted and removal.first_round <= self._exactly_once.get_closing_round(submission)

@@ -25,19 +25,19 @@ def disturb_change(context: FaultContext) -> Steps:
     if context.rng.random() < 0.5:
         yield context.rng.uniform(0.0, 1.5 * context.heartbeat)
         disturb = context.rng.choice(
-            (processes.stop_first_holders, processes.stop_targets, links.split_bare_majority)
+            (processes.stop_first_replicas, processes.stop_targets, links.split_bare_majority)
         )
         yield from disturb(context)
 
 
-def _list_holder_groups(fleet: Fleet, prefix: str) -> list[list[Host]]:
+def _list_replica_groups(fleet: Fleet, prefix: str) -> list[list[Host]]:
     """Return the members that have each file under prefix, if they are several and a quorum can do without them."""
-    holders: dict[str, list[Host]] = {}
+    replicas: dict[str, list[Host]] = {}
     for host in fleet.hosts:
         for path in host.disk.files.get_files():
             if path.startswith(prefix) and not path.endswith(".tmp"):
-                holders.setdefault(path, []).append(host)
-    return [hosts for hosts in holders.values() if 2 <= len(hosts) <= len(fleet.hosts) - fleet.quorum_size]
+                replicas.setdefault(path, []).append(host)
+    return [hosts for hosts in replicas.values() if 2 <= len(hosts) <= len(fleet.hosts) - fleet.quorum_size]
 
 
 class ChangeFaults:
@@ -60,21 +60,21 @@ class ChangeFaults:
             targets = context.sample_hosts(len(context.fleet.hosts) - MIN_MEMBER_COUNT)
         yield from self._submit(removed=targets)
 
-    def remove_holders(self, context: FaultContext) -> Steps:
-        """Remove all holders of an update or of an archived round, while they run, are off or are cut off."""
+    def remove_replicas(self, context: FaultContext) -> Steps:
+        """Remove all replicas of an update or of an archived round, while they run, are off or are cut off."""
         fleet, rng = context.fleet, context.rng
         prefix = rng.choice((store.get_update_path(""), "archive/"))
-        yield from processes.wait_until(context, lambda: _list_holder_groups(fleet, prefix))
-        holders = rng.choice(_list_holder_groups(fleet, prefix) or [[]])
-        absent = rng.choice((holders, holders, holders[1:], []))
+        yield from processes.wait_until(context, lambda: _list_replica_groups(fleet, prefix))
+        replicas = rng.choice(_list_replica_groups(fleet, prefix) or [[]])
+        absent = rng.choice((replicas, replicas, replicas[1:], []))
         if is_partitioned := rng.random() < 0.5:
             cut_id = fleet.partition(absent, fleet.list_other_hosts(absent))
         else:
             for host in absent:
                 host.lose_power()
         yield rng.choice((0.0, context.draw_duration()))
-        if holders and all(host.is_enrolled for host in holders):
-            yield from self._submit(removed=holders, added_count=rng.choice((0, 1)))
+        if replicas and all(host.is_enrolled for host in replicas):
+            yield from self._submit(removed=replicas, added_count=rng.choice((0, 1)))
         yield 5 * context.heartbeat + context.draw_duration()
         if is_partitioned:
             fleet.heal_partition(cut_id)

@@ -13,7 +13,7 @@ from simulator.host import Host
 
 HUNG_DISK_SECONDS = 1e9
 GROUP_SIZE = 3
-"""Two holders of an update, and one peer for a new copy."""
+"""Two replicas of an update, and one peer for a new copy."""
 REPLACEMENT_HEARTBEATS = 10
 """The 7.5 heartbeats of promise P3, and one transfer."""
 
@@ -26,7 +26,7 @@ def fail_disks(context: FaultContext) -> Steps:
         yield from _repair_disks(context, failed)
 
 
-def fail_disk_of_isolated_holder(context: FaultContext) -> Steps:
+def fail_disk_of_isolated_replica(context: FaultContext) -> Steps:
     """Updates stay deferred in a cut-off group. Without a further fault, the group must replace a failed copy."""
     fleet = context.fleet
     if len(fleet.hosts) < 2 * GROUP_SIZE:

@@ -3,19 +3,19 @@
 import itertools
 from collections.abc import Collection
 
-from simulator.faults import disks, failed_disks, founding, hardware, links, processes, restores
+from simulator.faults import bootstrap, disks, failed_disks, hardware, links, processes, restores
 from simulator.faults.absences import leave_with_updates
 from simulator.faults.changes import ChangeFaults
 from simulator.faults.context import Fault, FaultContext, Steps
 from simulator.faults.recoveries import RECOVERY_FAULT_NAMES
 from simulator.faults.retention import RetentionFaults
 from simulator.faults.sites import destroy_site
-from simulator.faults.symbols import destroy_holders
+from simulator.faults.symbols import destroy_replicas
 
 FAULT_WEIGHTS: dict[Fault, float] = {
     processes.stop_targets: 6,
     processes.stop_replacements: 2,
-    processes.stop_first_holders: 3,
+    processes.stop_first_replicas: 3,
     processes.stop_fleet: 1,
     processes.crash_repeatedly: 2,
     links.isolate_targets: 2,
@@ -41,7 +41,7 @@ FAULT_WEIGHTS: dict[Fault, float] = {
     restores.reimage_hosts: 1,
     restores.move_store: 1,
     restores.return_original_store: 1,
-    founding.run_start_command: 1,
+    bootstrap.run_start_command: 1,
     restores.overwrite_stable_path: 1,
 }
 
@@ -53,7 +53,7 @@ def get_change_weights(
     return {
         faults.add_members: 3,
         faults.remove_members: 3,
-        faults.remove_holders: 3,
+        faults.remove_replicas: 3,
         faults.replace_members: 3,
         faults.update_members: 2,
         faults.change_settings: 3,
@@ -64,20 +64,29 @@ def get_change_weights(
 
 def get_copy_weights(faults: ChangeFaults | None) -> dict[Fault, float]:
     """Return the faults that are aimed at the last copies of rounds and updates."""
-    weights: dict[Fault, float] = {failed_disks.fail_disks: 2, failed_disks.fail_disk_of_isolated_holder: 2}
+    weights: dict[Fault, float] = {failed_disks.fail_disks: 2, failed_disks.fail_disk_of_isolated_replica: 2}
     if faults:
         weights |= {faults.interrupt_removal: 3, faults.remove_partner_of_reimaged_host: 3}
     return weights
 
 
-FOUNDING_FAULTS = founding.found_after_window, founding.shift_wall_clocks, founding.reimage_first_roster
+BOOTSTRAP_FAULTS = (
+    bootstrap.bootstrap_after_window,
+    bootstrap.shift_wall_clocks,
+    bootstrap.reimage_first_roster,
+)
 
 
 def list_fault_names() -> list[str]:
-    faults = *FAULT_WEIGHTS, *get_copy_weights(None), restores.erase_majority, founding.found_without_minority
+    faults = (
+        *FAULT_WEIGHTS,
+        *get_copy_weights(None),
+        restores.erase_majority,
+        bootstrap.bootstrap_without_minority,
+    )
     names = [
         fault.__name__
-        for fault in (*faults, *FOUNDING_FAULTS, destroy_holders, destroy_site, leave_with_updates)
+        for fault in (*faults, *BOOTSTRAP_FAULTS, destroy_replicas, destroy_site, leave_with_updates)
     ]
     names += RECOVERY_FAULT_NAMES
     return sorted(

@@ -41,18 +41,18 @@ def stop_replacements(context: FaultContext) -> Steps:
     yield from restart_hosts(context, stopped)
 
 
-def stop_first_holders(context: FaultContext) -> Steps:
+def stop_first_replicas(context: FaultContext) -> Steps:
     """Stop each of the first hosts that store a new model, before or just after it votes."""
     fleet, stop = context.fleet, _select_stop(context)
-    holder_count = context.rng.choice((1, 2, 3, fleet.quorum_size))
+    replica_count = context.rng.choice((1, 2, 3, fleet.quorum_size))
     deadline = fleet.now + 2 * context.round_time
-    holders: list[Host] = []
+    replicas: list[Host] = []
 
-    def stop_holder(host: Host, path: str) -> None:
+    def stop_replica(host: Host, path: str) -> None:
         round_number, _ = store.parse_model_path(path) or (0, "")
-        is_armed = len(holders) < holder_count and fleet.now < deadline
-        if is_armed and round_number > fleet.history.latest_round and host not in holders:
-            holders.append(host)
+        is_armed = len(replicas) < replica_count and fleet.now < deadline
+        if is_armed and round_number > fleet.history.latest_round and host not in replicas:
+            replicas.append(host)
             delay = context.rng.choice((0, 3, 20)) * fleet.config.disk_latency
             fleet.scheduler.call_later(delay, stop_unless_healed, host)
 
@@ -60,11 +60,11 @@ def stop_first_holders(context: FaultContext) -> Steps:
         if context.is_active:
             stop(host)
 
-    fleet.durable_callbacks.append(stop_holder)
-    yield from wait_until(context, lambda: len(holders) == holder_count)
-    fleet.durable_callbacks.remove(stop_holder)
+    fleet.durable_callbacks.append(stop_replica)
+    yield from wait_until(context, lambda: len(replicas) == replica_count)
+    fleet.durable_callbacks.remove(stop_replica)
     yield context.heartbeat / 2 + context.draw_duration()
-    yield from restart_hosts(context, holders)
+    yield from restart_hosts(context, replicas)
 
 
 def stop_fleet(context: FaultContext) -> Steps:

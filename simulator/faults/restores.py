@@ -113,7 +113,7 @@ def _erase_stores(
 
 
 def _has_other_founder(fleet: Fleet, host: Host) -> bool:
-    """Within the founding window, nothing tells a re-imaged first roster from a new fleet (rule S10)."""
+    """Within the bootstrap window, nothing tells a re-imaged first roster from a new fleet (rule S10)."""
     founders = fleet.membership.versions[0].hosts
     return not fleet.is_founded or any(
         other is not host and other.is_intact and other.has_joined for other in founders

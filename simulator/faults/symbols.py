@@ -1,4 +1,4 @@
-"""The destruction of all holders of an old round, and the operator who restores it from its symbols."""
+"""The destruction of all replicas of an old round, and the operator who restores it from its symbols."""
 
 from contextlib import suppress
 
@@ -14,10 +14,10 @@ from simulator.host import Host
 RETRY_HEARTBEATS = 5
 
 
-def _list_destructible_holders(fleet: Fleet) -> list[list[Host]]:
-    """Return the holders of each retained round for which they are a minority."""
+def _list_destructible_replicas(fleet: Fleet) -> list[list[Host]]:
+    """Return the replicas of each retained round for which they are a minority."""
     rounds = [number for number in fleet.history.reports if not fleet.membership.is_pruned(number)]
-    groups = map(fleet.list_round_holders, rounds)
+    groups = map(fleet.list_round_replicas, rounds)
     return [hosts for hosts in groups if 0 < len(hosts) <= len(fleet.hosts) - fleet.quorum_size]
 
 
@@ -48,18 +48,18 @@ def _list_lost_rounds(fleet: Fleet, targets: list[Host]) -> set[int] | None:
     return lost_rounds if is_kept else None
 
 
-def destroy_holders(context: FaultContext) -> Steps:
-    """Wipe a minority with all holders of a round. The operator then runs `hubfleet restore-round`."""
+def destroy_replicas(context: FaultContext) -> Steps:
+    """Wipe a minority with all replicas of a round. The operator then runs `hubfleet restore-round`."""
     fleet, rng = context.fleet, context.rng
     if len(fleet.hosts) < MIN_SYMBOL_FLEET_SIZE:
         return
-    yield from wait_until(context, lambda: _list_destructible_holders(fleet))
-    if fleet.history.destroyed_rounds or not (groups := _list_destructible_holders(fleet)):
+    yield from wait_until(context, lambda: _list_destructible_replicas(fleet))
+    if fleet.history.destroyed_rounds or not (groups := _list_destructible_replicas(fleet)):
         return
-    holders = rng.choice(groups)
-    others = sorted(fleet.list_other_hosts(holders), key=lambda host: (host.is_intact, rng.random()))
-    max_count = len(fleet.hosts) - fleet.quorum_size - len(holders)
-    targets = holders + others[: rng.choice((max_count, rng.randint(0, max_count)))]
+    replicas = rng.choice(groups)
+    others = sorted(fleet.list_other_hosts(replicas), key=lambda host: (host.is_intact, rng.random()))
+    max_count = len(fleet.hosts) - fleet.quorum_size - len(replicas)
+    targets = replicas + others[: rng.choice((max_count, rng.randint(0, max_count)))]
     pruned_count = max(version.pruned_round_count for version in fleet.membership.list_possible_versions())
     if (lost_rounds := _list_lost_rounds(fleet, targets)) and min(lost_rounds) >= pruned_count:
         fleet.record_event("fault", f"destroys every copy of rounds {sorted(lost_rounds)}")
@@ -80,7 +80,7 @@ def _restore_rounds(context: FaultContext) -> None:
         with suppress(UnavailableError):
             with suppress(PrunedError):
                 await host.peer.components.symbols.restorer.restore_round(round_number)
-                if round_number and not fleet.list_round_holders(round_number):
+                if round_number and not fleet.list_round_replicas(round_number):
                     return
             fleet.record_event("operator", f"has restored round {round_number} through {host}")
             fleet.history.destroyed_rounds.discard(round_number)

@@ -1,16 +1,16 @@
 """Constructs the components of one peer and connects them."""
 
-from hubfleet.aggregation.batch_barrier import SiteWait
+from hubfleet.aggregation.batch_barrier import BatchBarrier
 from hubfleet.aggregation.cross_check import CrossChecker
 from hubfleet.aggregation.reduction import ShardReducer
 from hubfleet.aggregation.relay import Relay
-from hubfleet.aggregation.replica_client import HolderClient
+from hubfleet.aggregation.replica_client import ReplicaClient
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.aggregation.vector_store import VectorStore
 from hubfleet.archive.archive import Archive
 from hubfleet.archive.history import History
-from hubfleet.archive.placement import Placement
+from hubfleet.archive.placement import ReplicaPlacement
 from hubfleet.archive.symbols import Symbols
 from hubfleet.consensus.catch_up import StartupCatchUp
 from hubfleet.consensus.follower import Follower
@@ -58,11 +58,11 @@ class PeerComponents:
             state.changed,
             lambda: state.fence is not None,
         )
-        holder_client = HolderClient(context, current_plan, routes, transfers)
+        replica_client = ReplicaClient(context, current_plan, routes, transfers)
         self.replicator = UpdateReplicator(
-            context, current_plan, routes, vector_store, transfers, holder_client
+            context, current_plan, routes, vector_store, transfers, replica_client
         )
-        self.site_wait = SiteWait(context, current_plan, routes, transfers)
+        self.batch_barrier = BatchBarrier(context, current_plan, routes, transfers)
         self.cross_checker = CrossChecker(context, vector_store)
         self.relay = Relay(
             context,
@@ -70,8 +70,8 @@ class PeerComponents:
             routes,
             vector_store,
             transfers,
-            holder_client,
-            self.site_wait,
+            replica_client,
+            self.batch_barrier,
             self.cross_checker,
         )
 
@@ -88,13 +88,13 @@ class PeerComponents:
             links,
             current_plan,
             store,
-            vector_store.projector,
+            vector_store.calculator,
             state.report_error,
             elevator.get_ineligible_neighbours,
             lambda round_number, hints: self.history.fetch_record(round_number, hints),
         )
         ShardReducer(context, vector_store, disseminator.server.publish_shard)
-        placement = Placement(context.roster)
+        placement = ReplicaPlacement(context.roster)
         context.roster_changed.subscribe(lambda: placement.set_roster(context.roster))
         self.history: History = History(context, links, store, disseminator, placement)
         self.archive = archive = Archive(
@@ -129,12 +129,12 @@ class PeerComponents:
             lacks_vector_space=vector_store.lacks_space,
             list_pending_rounds=lambda: [entry.manifest.base_round for entry in self.replicator.list_own()],
             is_uploading=lambda: transfers.upload_count > 0,
-            slow_holders=transfers.slow_holders,
+            slow_shard_owners=transfers.slow_shard_owners,
             has_slow_uplink=transfers.has_measured_slow_uplink,
         )
 
         self.locator = locator = ReplicaLocator(context, routes, vector_store, self.history)
-        self.replica_repair = ReplicaRepair(context, routes, vector_store, holder_client, locator)
+        self.replica_repair = ReplicaRepair(context, routes, vector_store, replica_client, locator)
         self.drain = UpdateDrain(
             context,
             vector_store,

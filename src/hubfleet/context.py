@@ -66,7 +66,7 @@ class PeerContext:
         self.rng = rng
         self.keyring = keyring
         self.get_unix_time = get_unix_time
-        """The wall clock. Only the founding of a fleet reads it (rule S10), never a timeout or a vote."""
+        """The wall clock. Only the bootstrap of a fleet reads it (rule S10), never a timeout or a vote."""
         self.tasks = TaskOwner()
         self.messenger = Messenger(peer_id, network, self.tasks, self, self.settings.request_timeout, keyring)
         self.transfer_engine = TransferEngine(

@@ -115,16 +115,16 @@ def test_abandoned_long_polls_release_their_memory():
 
 def test_requests_for_holders_do_not_empty_the_rounds():
     with run_fleet("noop", peers=5, parameters=20_000_000, round_period=0, heartbeat_interval=2.0) as fleet:
-        client, holder_counts = fleet.clients[0], []
+        client, replica_counts = fleet.clients[0], []
         first_round = client.wait_for_round(1, TIMEOUT_SECONDS).round
 
         def request_holders():
             with suppress(UnavailableError):
-                holder_counts.append(len(client.get_holders(0)))
+                replica_counts.append(len(client.get_holders(0)))
 
         with repeat_in_threads(request_holders, 32):
             last_round = client.wait_for_round(first_round + 4, TIMEOUT_SECONDS).round
 
         rounds = [client.get_round(number) for number in range(first_round + 1, last_round + 1)]
         assert [len(view.updates) for view in rounds] == [5] * len(rounds)
-        assert set(holder_counts) == {5}
+        assert set(replica_counts) == {5}

@@ -92,7 +92,7 @@ def test_staleness_window_has_its_exact_edge(create_workload: WorkloadFactory) -
     workload.fleet.start(*punctual)
     for name in punctual:
         workload.get_status(name)
-    workload.fleet.found_fleet(punctual[0])
+    workload.fleet.bootstrap_fleet(punctual[0])
     assert workload.run_rounds(4) == 4
     workload.fleet.start(late)
     workload.wait_for_round(4, late)

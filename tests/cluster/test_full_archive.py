@@ -206,7 +206,7 @@ def test_new_peers_of_a_recovery_copy_every_round_while_the_archive_stays_full(
         for directory in report["directories"]:
             stack.callback(stack.enter_context(subprocess.Popen(build_command("run", directory))).kill)
         wait_until(lambda: fleet.clients[survivor].get_status().heard_peer_count == 3, "the new peers run")
-        fleet.found_fleet(survivor)
+        fleet.bootstrap_fleet(survivor)
 
         client = fleet.clients[survivor]
         wait_until(

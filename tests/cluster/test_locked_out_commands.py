@@ -3,7 +3,7 @@
 import pytest
 
 from tests.cluster.admin_commands import run_as_admin
-from tests.cluster.test_founding import reimage_peers, save_images
+from tests.cluster.test_bootstrap import reimage_peers, save_images
 from tests.cluster.workload import NO_COLLECT_TIMEOUT
 
 

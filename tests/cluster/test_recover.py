@@ -150,7 +150,7 @@ def test_one_survivor_continues_with_new_peers(create_workload: WorkloadFactory,
         names = [survivor, replaced, "added"]
         for name in names:
             workload.get_status(name)
-        fleet.found_fleet(survivor)
+        fleet.bootstrap_fleet(survivor)
         workload.wait_until_voting(*names)
         workload.submit_update(survivor, views[-1].round)
         last_round = workload.run_rounds(2, names)

@@ -80,7 +80,7 @@ def test_joined_new_peers_restart_without_the_survivors_before_the_first_vote(
     with recover_with_new_peers(create_workload, tmp_path) as (workload, directories, start_process):
         fleet = workload.fleet
         processes = start_new_peers(workload, directories, start_process)
-        fleet.found_fleet(NEW_NAMES[0])
+        fleet.bootstrap_fleet(NEW_NAMES[0])
         workload.wait_until_voting(*NEW_NAMES)
         fleet.kill(*fleet.names[:2])
         kill_processes(processes)
@@ -98,7 +98,7 @@ def test_reimaged_new_peers_do_not_vote_with_the_survivor_that_was_off(
         fleet.stop(second)
         images = [shutil.copytree(f"{path}/data", tmp_path / Path(path).name) for path in directories]
         processes = start_new_peers(workload, directories, start_process)
-        fleet.found_fleet(first)
+        fleet.bootstrap_fleet(first)
         workload.wait_until_voting(first, *NEW_NAMES)
         parse_lines(run_as_admin(fleet, first, "members", "update", "--max-staleness", "20", "--json"))
         fleet.kill(first)

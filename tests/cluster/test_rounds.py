@@ -49,7 +49,7 @@ def test_peers_may_start_in_any_order(create_workload: WorkloadFactory) -> None:
     for name in reversed(workload.fleet.names[2:]):
         workload.fleet.start(name)
         workload.get_status(name)
-    workload.fleet.found_fleet(name)
+    workload.fleet.bootstrap_fleet(name)
     workload.run_rounds(2)
 
     workload.fleet.start(*workload.fleet.names[:2])

@@ -39,8 +39,8 @@ def test_update_under_another_name_is_refused_by_relays_and_the_coordinator(sign
             ),
         }[signer]
         components = forger.peer.components
-        checksum = components.vector_store.projector.compute_checksum(
-            bytes(components.vector_store.geometry.vector_size)
+        checksum = components.vector_store.calculator.compute_checksum(
+            bytes(components.vector_store.chunk_layout.vector_size)
         )
         single = Manifest(Batch((forged,)), {}, ((1.0, 0.0),), signatures, checksum)
         nested = Manifest(
@@ -51,14 +51,14 @@ def test_update_under_another_name_is_refused_by_relays_and_the_coordinator(sign
             checksum,
         )
         plan_id, reasons = components.current_plan.plan.id, []
-        placement = ((coordinator.id, len(components.vector_store.geometry.chunks)),)
+        shard_map = ((coordinator.id, len(components.vector_store.chunk_layout.chunks)),)
 
         async def send_forgeries():
             for target, request, response_type in (
                 (relay, Offer(single, VectorKind.UPDATE), OfferReply),
                 (relay, Offer(nested, VectorKind.BATCH), OfferReply),
-                (coordinator, Submit(plan_id, single, placement), list),
-                (coordinator, Submit(plan_id, nested, placement), list),
+                (coordinator, Submit(plan_id, single, shard_map), list),
+                (coordinator, Submit(plan_id, nested, shard_map), list),
             ):
                 with pytest.raises(RefusedError, match=r"is not signed by peer|has [01] signatures") as error:
                     await components.context.messenger.call(target.id, request, response_type)

@@ -4,7 +4,7 @@ from contextlib import contextmanager
 
 import pytest
 
-from hubfleet.archive import replicas as archive_holders
+from hubfleet.archive import replicas as archive_replicas
 from hubfleet.errors import PrunedError
 from hubfleet.ledger.roster import Settings
 from simulator import Simulation, store
@@ -18,17 +18,19 @@ REPAIR_SECONDS = 60.0
 
 @contextmanager
 def run_fleet(*site_sizes, round_count=6):
-    """Yield a fleet in which the rounds up to round_count are on their 5 holders only."""
+    """Yield a fleet in which the rounds up to round_count are on their 5 replicas only."""
     with Simulation(create_config(*site_sizes, settings=SETTINGS)) as simulation:
         start_fleet(simulation, round_count + 3)
         simulation.run_until(
-            lambda: {len(hosts) for hosts in list_holders(simulation, round_count)} == {5}, 600, "the archive"
+            lambda: {len(hosts) for hosts in list_replicas(simulation, round_count)} == {5},
+            600,
+            "the archive",
         )
         yield simulation
 
 
-def list_holders(simulation, round_count=6):
-    return [simulation.list_round_holders(number) for number in range(1, round_count + 1)]
+def list_replicas(simulation, round_count=6):
+    return [simulation.list_round_replicas(number) for number in range(1, round_count + 1)]
 
 
 def corrupt_model(simulation, host, round_number):
@@ -44,7 +46,7 @@ def has_intact_model(simulation, host, round_number):
 
 def test_sites_that_lose_the_wan_copy_nothing_during_the_outage_or_after_it():
     with run_fleet(*[4] * 5) as simulation:
-        holders, written_paths = list_holders(simulation), []
+        replicas, written_paths = list_replicas(simulation), []
         for host in simulation.hosts:
             host.disk.on_write = lambda path, size: written_paths.append(path)
 
@@ -53,36 +55,36 @@ def test_sites_that_lose_the_wan_copy_nothing_during_the_outage_or_after_it():
         simulation.heal_all()
         simulation.run_for(REPAIR_SECONDS)
 
-        assert list_holders(simulation) == holders
+        assert list_replicas(simulation) == replicas
         assert not [path for path in written_paths if path.startswith("rounds/") and int(path[7:17]) <= 6]
 
 
 def force_substitute_copy(simulation):
-    """Kill 3 of the 5 holders of round 1, and wait for a substitute's copy. Return the original holders."""
-    holders = simulation.list_round_holders(1)
-    for host in holders[:3]:
+    """Kill 3 of the 5 replicas of round 1, and wait for a substitute's copy. Return the original replicas."""
+    replicas = simulation.list_round_replicas(1)
+    for host in replicas[:3]:
         host.kill()
-    simulation.run_until(lambda: len(simulation.list_round_holders(1)) > 5, REPAIR_SECONDS, "a third copy")
-    return holders
+    simulation.run_until(lambda: len(simulation.list_round_replicas(1)) > 5, REPAIR_SECONDS, "a third copy")
+    return replicas
 
 
 def test_round_with_two_reachable_copies_gets_a_third_at_once_and_no_fourth():
     with run_fleet(*[1] * 11) as simulation:
-        holders = force_substitute_copy(simulation)
+        replicas = force_substitute_copy(simulation)
 
         simulation.run_for(2 * REPAIR_SECONDS)
-        assert len(simulation.list_round_holders(1)) == 6
+        assert len(simulation.list_round_replicas(1)) == 6
         simulation.heal_all()
-        simulation.run_until(lambda: simulation.list_round_holders(1) == holders, 600, "the release")
+        simulation.run_until(lambda: simulation.list_round_replicas(1) == replicas, 600, "the release")
 
 
-def test_holder_is_replaced_only_after_its_grace_period(monkeypatch):
-    assert archive_holders.compute_grace_period(Settings()) == 6 * 3600
-    monkeypatch.setattr(archive_holders, "MAX_GRACE_SECONDS", 300.0)
+def test_replica_is_replaced_only_after_its_grace_period(monkeypatch):
+    assert archive_replicas.compute_grace_period(Settings()) == 6 * 3600
+    monkeypatch.setattr(archive_replicas, "MAX_GRACE_SECONDS", 300.0)
     with run_fleet(*[1] * 7) as simulation:
-        simulation.list_round_holders(1)[0].wipe_disk()
+        simulation.list_round_replicas(1)[0].wipe_disk()
 
-        seconds = simulation.run_until(lambda: len(simulation.list_round_holders(1)) == 5, 600, "the repair")
+        seconds = simulation.run_until(lambda: len(simulation.list_round_replicas(1)) == 5, 600, "the repair")
 
         assert 300 < seconds < 300 + REPAIR_SECONDS
 
@@ -138,7 +140,7 @@ def run_drain(simulation, leaving):
 @pytest.mark.parametrize("is_running", [True, False])
 def test_drain_verifies_the_copies_that_stay(is_running):
     with run_fleet(*[1] * 9) as simulation:
-        leaving, *others = simulation.list_round_holders(1)
+        leaving, *others = simulation.list_round_replicas(1)
         for host in others:
             corrupt_model(simulation, host, 1)
         if not is_running:
@@ -153,9 +155,9 @@ def test_drain_verifies_the_copies_that_stay(is_running):
         assert intact_count >= 3 if is_running else intact_count == 0
 
 
-def test_drain_does_not_wait_for_a_holder_with_a_slow_disk():
+def test_drain_does_not_wait_for_a_replica_with_a_slow_disk():
     with run_fleet(*[1] * 9) as simulation:
-        leaving, absent, *staying = simulation.list_round_holders(1)
+        leaving, absent, *staying = simulation.list_round_replicas(1)
         absent.kill()
         slow = staying[-1]
         slow.set_extra_disk_latency(100.0)
@@ -169,15 +171,15 @@ def test_drain_does_not_wait_for_a_holder_with_a_slow_disk():
         assert sum(has_intact_model(simulation, host, 1) for host in others) >= 3
 
 
-def test_drain_names_the_rounds_whose_holders_are_all_off():
+def test_drain_names_the_rounds_whose_replicas_are_all_off():
     with run_fleet(*[1] * 11) as simulation:
-        leaving = simulation.list_round_holders(1)
+        leaving = simulation.list_round_replicas(1)
         for host in leaving:
             host.kill()
 
         report = run_drain(simulation, leaving)
 
-        counts = [len(set(hosts) - set(leaving)) for hosts in list_holders(simulation)]
+        counts = [len(set(hosts) - set(leaving)) for hosts in list_replicas(simulation)]
         assert {number for number, count in enumerate(counts, 1) if count < 3} <= set(
             report.unavailable_rounds
         )
@@ -188,12 +190,12 @@ def test_drain_names_the_rounds_whose_holders_are_all_off():
 
 def test_records_of_a_pruned_staleness_window_are_repaired_like_any_copy():
     with run_fleet(*[1] * 9) as simulation:
-        holders, via = simulation.list_round_holders(1), simulation.hosts[0]
+        replicas, via = simulation.list_round_replicas(1), simulation.hosts[0]
         update = simulation.history.views[1].updates[0]
         commit_change(simulation, via, pruned_round_count=6)
         simulation.run_for(10.0)
 
-        for host in holders:
+        for host in replicas:
             host.wipe_disk()
             host.start()
             simulation.run_until(
@@ -208,9 +210,9 @@ def test_records_of_a_pruned_staleness_window_are_repaired_like_any_copy():
 
 
 @pytest.mark.parametrize("peer_count", [5, 8])
-def test_searches_for_many_rounds_wait_only_once_for_a_paused_holder(peer_count):
+def test_searches_for_many_rounds_wait_only_once_for_a_paused_replica(peer_count):
     with run_fleet(*[1] * peer_count, round_count=20) as simulation:
-        paused = simulation.list_round_holders(1)[0]
+        paused = simulation.list_round_replicas(1)[0]
         via = simulation.list_other_hosts([paused])[0]
         history = via.peer.components.history
         paused.pause()
@@ -218,29 +220,29 @@ def test_searches_for_many_rounds_wait_only_once_for_a_paused_holder(peer_count)
 
         for number in range(1, 21):
             simulation.call_peer(via, lambda peer, number=number: peer.get_model(number))
-            assert len(simulation.call_peer(via, lambda _, number=number: history.find_holders(number))) >= 4
+            assert len(simulation.call_peer(via, lambda _, number=number: history.find_replicas(number))) >= 4
 
         assert simulation.now - start_time < 6 * SETTINGS.request_timeout
         paused.resume()
         simulation.run_for(SETTINGS.heartbeat_interval)
-        assert paused.id in simulation.call_peer(via, lambda _: history.find_holders(1))
+        assert paused.id in simulation.call_peer(via, lambda _: history.find_replicas(1))
 
 
-def test_search_for_holders_reports_a_prune_that_commits_meanwhile():
+def test_search_for_replicas_reports_a_prune_that_commits_meanwhile():
     with run_fleet(*[1] * 5) as simulation:
         via = simulation.hosts[0]
         history, signed = (
             via.peer.components.history,
             simulation.operator.sign_change(via, pruned_round_count=3),
         )
-        search_holders = history._search_holders
+        search_replicas = history._search_replicas
 
         async def search_after_prune(*arguments):
-            history._search_holders = search_holders
+            history._search_replicas = search_replicas
             await via.peer.changes.submit(signed, 60.0)
-            return await search_holders(*arguments)
+            return await search_replicas(*arguments)
 
-        history._search_holders = search_after_prune
+        history._search_replicas = search_after_prune
 
         with pytest.raises(PrunedError):
-            simulation.call_peer(via, lambda _: history.find_holders(1))
+            simulation.call_peer(via, lambda _: history.find_replicas(1))

@@ -5,7 +5,7 @@ from unittest import mock
 import msgspec
 import pytest
 
-from hubfleet.aggregation.vector_store import Vector, VectorKind
+from hubfleet.aggregation.vector_store import VectorKind, WeightedSum
 from hubfleet.errors import ConflictError, InvalidUpdateError
 from hubfleet.ledger.settled_lists import LIST_LENGTH
 from hubfleet.recovery import rejoin
@@ -83,7 +83,7 @@ def test_update_does_not_pass_to_a_peer_that_has_not_noticed_the_fork():
             simulation.call_peer(
                 minority[0],
                 lambda _: sender.replicator._transfers._send_offer(
-                    Vector.from_entries([entry]), majority[0].id, VectorKind.UPDATE, False
+                    WeightedSum.from_entries([entry]), majority[0].id, VectorKind.UPDATE, False
                 ),
             )
 

@@ -5,7 +5,7 @@ import pytest
 from hubfleet.archive import space as archive_space
 from hubfleet.errors import UnavailableError
 from hubfleet.ledger.roster import Settings
-from tests.simulation.test_absent_holders import submit_update
+from tests.simulation.test_absent_replicas import submit_update
 from tests.simulation.test_membership import commit_change, retire_hosts, run_fleet, submit_change
 from tests.simulation.test_stale_confirmations import stop_updates
 from tests.simulation.test_working_space import set_free_rounds
@@ -65,17 +65,17 @@ def test_drain_of_an_abandoned_removal_does_not_block_another_removal():
 
 
 def copy_unacknowledged_update_to_leaving_peer(simulation):
-    """Return the owner and the holder."""
+    """Return the owner and the replica."""
     stop_updates(simulation)
-    owner, holder, other = simulation.hosts
-    start_drain(simulation, [holder, other])
+    owner, replica, other = simulation.hosts
+    start_drain(simulation, [replica, other])
     with pytest.raises(UnavailableError, match="no second peer"):
         submit_update(simulation, owner)
     (entry,) = owner.peer.components.replicator.list_own()
     repair = owner.peer.components.drain._repair
     owner.peer.components.replicator._transfers.is_drained = lambda: True
-    assert simulation.call_peer(owner, lambda _: repair.ensure_other_copy(entry, {other.id})) == holder.id
-    return owner, holder
+    assert simulation.call_peer(owner, lambda _: repair.ensure_other_copy(entry, {other.id})) == replica.id
+    return owner, replica
 
 
 def test_owner_does_not_acknowledge_with_a_hand_over_copy_on_a_leaving_peer():
@@ -86,15 +86,15 @@ def test_owner_does_not_acknowledge_with_a_hand_over_copy_on_a_leaving_peer():
             submit_update(simulation, owner)
 
 
-def test_owner_does_not_acknowledge_with_a_hand_over_copy_after_a_restart_of_its_holder():
+def test_owner_does_not_acknowledge_with_a_hand_over_copy_after_a_restart_of_its_replica():
     with run_fleet(3, settings=Settings(), is_audited=False) as simulation:
-        owner, holder = copy_unacknowledged_update_to_leaving_peer(simulation)
-        holder.kill()
-        holder.start()
+        owner, replica = copy_unacknowledged_update_to_leaving_peer(simulation)
+        replica.kill()
+        replica.start()
         simulation.run_for(10.0)
-        assert holder.peer.components.drain.is_leaving
+        assert replica.peer.components.drain.is_leaving
 
         with pytest.raises(UnavailableError, match="no second peer"):
             submit_update(simulation, owner)
 
-        assert holder.peer.components.vector_store.count_held_updates() == 1
+        assert replica.peer.components.vector_store.count_held_updates() == 1

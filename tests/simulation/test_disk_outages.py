@@ -17,9 +17,9 @@ from tests.simulation.test_membership import commit_change
 from tests.simulation.test_recovery import open_simulation, recover_fleet
 
 
-def test_saved_round_is_served_while_the_disk_of_its_first_holder_hangs():
+def test_saved_round_is_served_while_the_disk_of_its_first_replica_hangs():
     with run_fleet(*[1] * 7) as simulation:
-        via = simulation.list_other_hosts(simulation.list_round_holders(1))[0]
+        via = simulation.list_other_hosts(simulation.list_round_replicas(1))[0]
         first_name = simulation.call_peer(via, lambda peer: peer.get_holders(1))[0]
         hang_disk(simulation.hosts_by_name[first_name])
         start_time = simulation.now
@@ -28,10 +28,10 @@ def test_saved_round_is_served_while_the_disk_of_its_first_holder_hangs():
         assert simulation.now - start_time < 10 * Settings().heartbeat_interval
 
 
-def test_model_is_read_while_the_disks_of_all_holders_but_the_last_hang():
+def test_model_is_read_while_the_disks_of_all_replicas_but_the_last_hang():
     with run_fleet(*[1] * 11, round_count=12) as simulation:
-        via = simulation.list_other_hosts(simulation.list_round_holders(1))[0]
-        for peer_id in via.peer.components.history._select_live_holders(1)[:-1]:
+        via = simulation.list_other_hosts(simulation.list_round_replicas(1))[0]
+        for peer_id in via.peer.components.history._select_live_replicas(1)[:-1]:
             hang_disk(simulation.hosts[peer_id])
         start_time = simulation.now
 
@@ -44,19 +44,19 @@ def test_model_is_read_while_the_disks_of_all_holders_but_the_last_hang():
 
 
 @pytest.mark.parametrize("prefix", ["archive/0000000001-", "archive/0000000001."], ids=["model", "record"])
-def test_round_returns_after_a_transient_read_error_on_all_holders(prefix):
+def test_round_returns_after_a_transient_read_error_on_all_replicas(prefix):
     with run_fleet(*[1] * 7) as simulation:
-        holders = simulation.list_round_holders(1)
-        for host in holders:
+        replicas = simulation.list_round_replicas(1)
+        for host in replicas:
             host.corrupt_reads(errno.EIO, (prefix,))
-        assert simulation.call_peer(holders[0], lambda peer: peer.components.history.find_holders(1)) == []
+        assert simulation.call_peer(replicas[0], lambda peer: peer.components.history.find_replicas(1)) == []
         simulation.run_for(60.0)
-        for host in holders:
+        for host in replicas:
             host.repair_reads()
 
         simulation.run_for(120.0)
 
-        assert len(simulation.call_peer(holders[0], lambda peer: peer.get_holders(1))) == 5
+        assert len(simulation.call_peer(replicas[0], lambda peer: peer.get_holders(1))) == 5
 
 
 @pytest.mark.parametrize("has_votes", [False, True], ids=["parent model", "voted model"])

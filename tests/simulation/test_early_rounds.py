@@ -1,18 +1,18 @@
 """Rounds that close before they are due must not postpone the next one by a period each (promise P5)."""
 
 from hubfleet.ledger.roster import Settings
-from hubfleet.membership.pending_change import Staging
+from hubfleet.membership.pending_change import PendingRosterChange
 from tests.simulation.test_membership import run_fleet, submit_change
 
 
 def test_change_that_every_round_leaves_out_postpones_no_later_round(monkeypatch):
     """The new roster loses its live quorum just before each proposal, as with peers whose disks keep failing."""
 
-    def lose_live_quorum(staging, holders, now):
-        staging.has_live_quorum = lambda now: False
+    def lose_live_quorum(pending_change, replicas, now):
+        pending_change.has_live_quorum = lambda now: False
         return False
 
-    monkeypatch.setattr(Staging, "is_staged", lose_live_quorum)
+    monkeypatch.setattr(PendingRosterChange, "is_staged", lose_live_quorum)
     settings = Settings(round_period=100.0, collect_timeout=15.0)
     with run_fleet(5, settings=settings, is_audited=False) as simulation:
         request = submit_change(simulation, simulation.hosts[0], settings=settings)

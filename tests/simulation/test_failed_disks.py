@@ -17,7 +17,7 @@ from tests.simulation.test_archive_repair import (
     run_fleet,
 )
 from tests.simulation.test_retention import flip_last_bit
-from tests.simulation.test_update_durability import find_update, list_holders
+from tests.simulation.test_update_durability import find_update, list_replicas
 
 REPLACEMENT_SECONDS = 7.5 * Settings().heartbeat_interval
 
@@ -54,7 +54,7 @@ def count_copies(simulation, hosts, round_number):
 @pytest.mark.parametrize("fail_disk", [fail_reads, fail_reads_and_writes, deny_reads, hang_disk])
 def test_rounds_on_three_failed_disks_are_repaired_to_three_copies(fail_disk):
     with run_fleet(*[1] * 7, round_count=40) as simulation:
-        failed = simulation.list_round_holders(1)[:3]
+        failed = simulation.list_round_replicas(1)[:3]
         for host in failed:
             fail_disk(host)
         others = simulation.list_other_hosts(failed)
@@ -79,7 +79,7 @@ def test_deleted_archive_of_a_running_peer_is_fetched_again():
 
 def test_one_damaged_copy_moves_no_intact_one():
     with run_fleet(*[1] * 7, round_count=12) as simulation:
-        host, written_paths = simulation.list_round_holders(1)[0], []
+        host, written_paths = simulation.list_round_replicas(1)[0], []
         for other in simulation.list_other_hosts([host]):
             other.disk.on_write = lambda path, size: written_paths.append(path)
         corrupt_model(simulation, host, 1)
@@ -93,15 +93,15 @@ def test_one_damaged_copy_moves_no_intact_one():
 
 def test_surplus_copy_stays_while_the_others_are_intact_only_in_the_page_cache():
     with run_fleet(*[1] * 11) as simulation:
-        holders = force_substitute_copy(simulation)
+        replicas = force_substitute_copy(simulation)
         path = store.get_model_paths(1, simulation.history.reports[1].model_hash)[1]
-        for host in holders:
+        for host in replicas:
             corrupt_device(host, path)
             host.start()
 
         simulation.run_for(3 * REPAIR_SECONDS)
 
-        assert count_copies(simulation, holders, 1) == 5
+        assert count_copies(simulation, replicas, 1) == 5
 
 
 def test_unreadable_old_round_costs_only_that_round():
@@ -140,23 +140,23 @@ def simulation():
 
 
 def find_copies(simulation):
-    """Return an update's id, its owner and its second holder."""
+    """Return an update's id, its owner and its second replica."""
     owner, *others = simulation.hosts
     update_id = find_update(simulation, owner)
-    (holder,) = list_holders(others, update_id)
-    return update_id, owner, holder
+    (replica,) = list_replicas(others, update_id)
+    return update_id, owner, replica
 
 
 @pytest.mark.parametrize("fail_disk", [fail_reads, deny_reads, hang_disk])
 @pytest.mark.parametrize("is_owner", [True, False], ids=["owner", "second holder"])
 def test_update_copy_on_a_failed_disk_is_replaced(simulation, fail_disk, is_owner):
-    update_id, owner, holder = find_copies(simulation)
-    failed, others = owner if is_owner else holder, simulation.list_other_hosts([owner, holder])
+    update_id, owner, replica = find_copies(simulation)
+    failed, others = owner if is_owner else replica, simulation.list_other_hosts([owner, replica])
 
     fail_disk(failed)
 
     timeout = REPLACEMENT_SECONDS + 30 * (fail_disk is hang_disk)
-    simulation.run_until(lambda: list_holders(others, update_id), timeout, "a new copy")
+    simulation.run_until(lambda: list_replicas(others, update_id), timeout, "a new copy")
     view = simulation.call_peer(others[-1], lambda peer: peer.get_update(update_id))
     assert len(view.holders) >= 2 and failed.name not in view.holders
 
@@ -165,13 +165,13 @@ def test_update_copy_on_a_failed_disk_is_replaced(simulation, fail_disk, is_owne
 @pytest.mark.parametrize("is_owner", [True, False], ids=["owner", "second holder"])
 def test_only_survivor_of_a_site_replaces_the_copy_in_time(simulation, is_owner, delay):
     simulation.run_for(delay)
-    update_id, owner, holder = find_copies(simulation)
+    update_id, owner, replica = find_copies(simulation)
     for host in simulation.hosts[:12]:
-        if host is not (owner if is_owner else holder):
+        if host is not (owner if is_owner else replica):
             host.lose_power()
 
     simulation.run_until(
-        lambda: list_holders(simulation.hosts[12:], update_id), REPLACEMENT_SECONDS, "a copy"
+        lambda: list_replicas(simulation.hosts[12:], update_id), REPLACEMENT_SECONDS, "a copy"
     )
 
 
@@ -191,8 +191,8 @@ def test_peer_starts_with_an_unreadable_update_and_loads_it_later(simulation):
 @pytest.mark.parametrize("code", [errno.EIO, None], ids=["EIO", "flipped bit"])
 @pytest.mark.parametrize("is_restarted", [True, False], ids=["at the start", "while running"])
 def test_last_copy_counts_again_once_it_is_readable(simulation, code, is_restarted):
-    update_id, owner, holder = find_copies(simulation)
-    holder.wipe_disk()
+    update_id, owner, replica = find_copies(simulation)
+    replica.wipe_disk()
     owner.corrupt_reads(code, (store.get_update_path(update_id),))
     if is_restarted:
         owner.kill()
@@ -203,7 +203,7 @@ def test_last_copy_counts_again_once_it_is_readable(simulation, code, is_restart
     owner.repair_reads()
 
     others = simulation.list_other_hosts([owner])
-    simulation.run_until(lambda: list_holders(others, update_id), 90, "a new copy")
+    simulation.run_until(lambda: list_replicas(others, update_id), 90, "a new copy")
 
 
 def test_failed_removal_of_a_settled_update_is_retried(simulation, monkeypatch):
@@ -267,16 +267,16 @@ def test_update_with_two_damaged_copies_is_reported_as_lost_and_rejected_once_it
 
 
 def test_state_of_an_update_is_served_while_the_fsync_of_a_copy_hangs(simulation):
-    update_id, owner, holder = find_copies(simulation)
+    update_id, owner, replica = find_copies(simulation)
     owner.kill()
-    entry = holder.peer.components.vector_store.find_update(update_id)
-    simulation.call_peer(holder, lambda peer: entry.lock.acquire())  # As during an fsync.
+    entry = replica.peer.components.vector_store.find_update(update_id)
+    simulation.call_peer(replica, lambda peer: entry.lock.acquire())  # As during an fsync.
     entry.is_durable = False
     start_time = simulation.now
 
     view = simulation.call_peer(simulation.hosts[-1], lambda peer: peer.get_update(update_id))
 
-    assert (view.state, view.is_lost) == ("deferred", False) and holder.name not in view.holders
+    assert (view.state, view.is_lost) == ("deferred", False) and replica.name not in view.holders
     assert simulation.now - start_time < REPLACEMENT_SECONDS
 
 

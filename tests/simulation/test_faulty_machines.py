@@ -218,7 +218,7 @@ def block_relaying(host, monkeypatch):
 
 @pytest.mark.parametrize("max_staleness", [0, 1, 4])
 @pytest.mark.parametrize("error", ["EIO", "ENOMEM", "flipped bit", "blocked"])
-def test_owners_leave_a_holder_that_makes_no_progress(error, max_staleness, monkeypatch):
+def test_owners_leave_a_replica_that_makes_no_progress(error, max_staleness, monkeypatch):
     settings = Settings(round_period=10.0, collect_timeout=15.0, max_staleness=max_staleness)
     config = FleetConfig(create_sites(3, 3, 3, 3), settings, irregular_update_probability=0.0)
     relay_ids = predict_relay_ids(config, max_staleness, base_round=3)

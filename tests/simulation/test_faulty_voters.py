@@ -76,7 +76,7 @@ def test_two_peers_whose_hash_fails_in_the_same_round_name_only_themselves(is_tr
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_outbid_coordinator_does_not_wait_for_the_vote_of_a_faulty_peer(seed):
+def test_preempted_coordinator_does_not_wait_for_the_vote_of_a_faulty_peer(seed):
     """Its promises are a quorum only with that peer, as two others promised a higher ballot during a partition."""
     with run_fleet(1, 2, 3, seed=seed) as simulation:
         faulty, *healthy = simulation.hosts

@@ -8,7 +8,7 @@ import pytest
 
 from hubfleet.aggregation import admission, manifest
 from hubfleet.aggregation.limits import Limits
-from hubfleet.aggregation.vector_store import Vector
+from hubfleet.aggregation.vector_store import WeightedSum
 from hubfleet.codec.checksum import combine_checksums
 from hubfleet.ledger.roster import Settings
 from hubfleet.updates.updates import Updates
@@ -51,7 +51,7 @@ def use_equal_shares(vector):
         return vector
     terms = [(1 / len(vector.terms), entry) for _, entry in vector.terms]
     checksum = combine_checksums([(share, entry.manifest.checksum) for share, entry in terms])
-    return Vector(msgspec.structs.replace(vector.manifest, checksum=checksum), terms)
+    return WeightedSum(msgspec.structs.replace(vector.manifest, checksum=checksum), terms)
 
 
 def assert_fault_is_contained(config, role, monkeypatch, fault, relay_ids=()):
@@ -94,7 +94,7 @@ def test_hub_that_disagrees_with_a_correct_coordinator_is_named(monkeypatch):
 @pytest.mark.parametrize(
     "fault",
     [
-        (Vector, "from_entries", use_equal_shares),
+        (WeightedSum, "from_entries", use_equal_shares),
         (manifest, "collect_metrics", lambda metrics: {"loss": ((9.0, 1),)}),
     ],
     ids=["shares", "metrics"],

@@ -40,5 +40,5 @@ def test_upload_leaves_a_hung_hub_for_the_only_other_hub_in_its_own_site():
     assert not run_with_hung_hub((3, 2), 5, max_staleness=1)
 
 
-def test_peer_without_neighbours_leaves_a_hung_holder_whose_other_batch_makes_progress():
+def test_peer_without_neighbours_leaves_a_hung_replica_whose_other_batch_makes_progress():
     assert not run_with_hung_hub((3, 3, 2, 1), 5, max_staleness=0)

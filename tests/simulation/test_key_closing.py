@@ -39,7 +39,7 @@ def wait_for_state(simulation, update_id, expected_state):
 
 def defer_update_on_pair(simulation):
     """Leave an acknowledged update of the first host only on it and the second host, which are off afterwards."""
-    owner, holder = pair = simulation.hosts[:2]
+    owner, replica = pair = simulation.hosts[:2]
     simulation.workload.submit_delays[owner] = 1e9
     run_rounds(simulation, 3)
     cut_id = simulation.partition(pair, simulation.list_other_hosts(pair))
@@ -47,7 +47,7 @@ def defer_update_on_pair(simulation):
     for host in pair:
         host.lose_power()
     simulation.heal_partition(cut_id)
-    return owner, holder, update_id
+    return owner, replica, update_id
 
 
 def count_included_updates(simulation, owner, first_round):
@@ -55,7 +55,7 @@ def count_included_updates(simulation, owner, first_round):
     return sum(update.peer == owner.name for view in views for update in view.updates)
 
 
-@pytest.mark.parametrize("returning_index", [0, 1], ids=["owner", "holder"])
+@pytest.mark.parametrize("returning_index", [0, 1], ids=["owner", "replica"])
 @pytest.mark.parametrize("change", [None, "prune", "lower max_staleness"])
 def test_update_is_included_when_one_copy_returns_far_below_the_window(change, returning_index):
     with run_fleet(2, 3, 2, settings=SETTINGS, training_time=0.5) as simulation:
@@ -80,14 +80,14 @@ def test_update_is_included_when_one_copy_returns_far_below_the_window(change, r
         assert not any(host.disk.files.find_inode(store.get_update_path(update_id)) for host in pair)
 
 
-def test_update_of_a_removed_owner_is_included_when_its_holder_returns():
+def test_update_of_a_removed_owner_is_included_when_its_replica_returns():
     with run_fleet(2, 3, 2, settings=SETTINGS, training_time=0.5) as simulation:
-        owner, holder, update_id = defer_update_on_pair(simulation)
+        owner, replica, update_id = defer_update_on_pair(simulation)
         commit_change(simulation, simulation.hosts[-1], removed=[owner], abandoned_update_owners=(owner.id,))
         retire_hosts([owner])
         run_rounds(simulation, 30)
 
-        holder.start()
+        replica.start()
 
         wait_for_state(simulation, update_id, "committed")
 
@@ -190,9 +190,9 @@ def test_owner_takes_no_update_over_eight_rounds_above_its_state_file(monkeypatc
 
 @pytest.mark.parametrize("damage", ["wipe_disk", "flip_bit"])
 @pytest.mark.parametrize(("round_count", "expected_state"), [(21, "committed"), (35, "rejected")])
-def test_owner_that_has_lost_its_copy_trains_on_while_the_holder_is_off(damage, round_count, expected_state):
+def test_owner_that_has_lost_its_copy_trains_on_while_the_replica_is_off(damage, round_count, expected_state):
     with run_fleet(2, 3, 2, settings=SETTINGS, training_time=0.5) as simulation:
-        owner, holder, update_id = defer_update_on_pair(simulation)
+        owner, replica, update_id = defer_update_on_pair(simulation)
         run_rounds(simulation, 3)
         getattr(owner, damage)(*[store.get_update_path(update_id)] * (damage == "flip_bit"))
         owner.start()
@@ -203,17 +203,17 @@ def test_owner_that_has_lost_its_copy_trains_on_while_the_holder_is_off(damage, 
             "the later updates",
         )
 
-        holder.start()
+        replica.start()
 
         view = wait_for_state(simulation, update_id, expected_state)
         run_rounds(simulation, 2)
         assert view.reason == ("expired" if expected_state == "rejected" else None)
-        assert holder.get_status().expired_update_count == (expected_state == "rejected")
+        assert replica.get_status().expired_update_count == (expected_state == "rejected")
 
 
 def test_update_that_is_being_rejected_as_lost_is_not_acknowledged_again(monkeypatch):
     with run_fleet(2, 3, 2, settings=SETTINGS, training_time=0.5, is_audited=False) as simulation:
-        owner, holder, update_id = defer_update_on_pair(simulation)
+        owner, replica, update_id = defer_update_on_pair(simulation)
         base_round, reject_lost_updates = parse_update_key(update_id)[1], Round._reject_lost_updates
         rejections = []
 
@@ -222,9 +222,9 @@ def test_update_that_is_being_rejected_as_lost_is_not_acknowledged_again(monkeyp
             return result
 
         monkeypatch.setattr(Round, "_reject_lost_updates", record_rejections)
-        holder.wipe_disk()
+        replica.wipe_disk()
         owner.flip_bit(store.get_update_path(update_id))
-        for host in owner, holder:
+        for host in owner, replica:
             host.start()
         simulation.workload.submit_delays[owner] = 0.0
         simulation.run_until(lambda: rejections, 2000, "the proposal of the rejection")

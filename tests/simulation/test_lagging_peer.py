@@ -35,13 +35,13 @@ def test_small_model_of_an_earlier_release_gets_small_chunks(monkeypatch):
         simulation.finish()
 
 
-def test_holder_whose_reply_is_retransmitted_for_over_a_request_timeout_is_listed(simulation):
+def test_replica_whose_reply_is_retransmitted_for_over_a_request_timeout_is_listed(simulation):
     host = simulation.hosts[LAGGING_ID]
     round_number = simulation.history.latest_round
     simulation.run_for(60)
-    holders = simulation.list_round_holders(round_number)
+    replicas = simulation.list_round_replicas(round_number)
     expected = sorted(simulation.call_peer(host, lambda peer: peer.get_holders(round_number)))
-    assert len(expected) == len(holders) == 5
+    assert len(expected) == len(replicas) == 5
 
     cut_id = simulation.network.partition(range(LAGGING_ID), [LAGGING_ID], is_one_way=True)
     simulation.scheduler.call_later(

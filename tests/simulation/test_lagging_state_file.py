@@ -13,9 +13,9 @@ from tests.simulation.test_membership import commit_change, run_fleet
 
 def wait_for_held_round(simulation, round_number):
     """A peer that cannot write its state file holds the round, but does not report it."""
-    holders = [host.peer.components.disseminator for host in simulation.hosts]
+    replicas = [host.peer.components.disseminator for host in simulation.hosts]
     simulation.run_until(
-        lambda: all(item.held_round >= round_number for item in holders), 660, "the download"
+        lambda: all(item.held_round >= round_number for item in replicas), 660, "the download"
     )
 
 

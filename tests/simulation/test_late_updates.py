@@ -54,7 +54,7 @@ def test_update_that_is_resent_for_clipping_is_included(monkeypatch, uplink_mbit
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
-def test_update_of_a_lone_box_whose_holder_has_stopped_is_included(is_restarted):
+def test_update_of_a_lone_box_whose_replica_has_stopped_is_included(is_restarted):
     config = create_config(
         (Site(1, 10.0, 10.0), *[Site(3, 1000.0, 1000.0)] * 3),
         settings=Settings(round_period=10.0, collect_timeout=15.0, max_staleness=0, hub_count=2),
@@ -66,9 +66,9 @@ def test_update_of_a_lone_box_whose_holder_has_stopped_is_included(is_restarted)
         replicas = simulation.hosts[0].peer.components.replicator.replicas
         run_to_round(simulation, 3)
         simulation.run_until(lambda: [item.manifest.base_round for item in replicas] == [3], 60, "the copy")
-        ((entry, holder),) = replicas.items()
+        ((entry, replica),) = replicas.items()
         simulation.network.site_ports[0].uplink.set_rate(0.4)
-        simulation.hosts[holder].kill()
+        simulation.hosts[replica].kill()
         if is_restarted:
             simulation.hosts[0].kill()
             simulation.hosts[0].start()

@@ -1,4 +1,4 @@
-"""Uploads that start between the loss of a coordinator and its successor's plan have it as a holder."""
+"""Uploads that start between the loss of a coordinator and its successor's plan have it as a replica."""
 
 import pytest
 

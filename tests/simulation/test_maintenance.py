@@ -50,7 +50,7 @@ def test_deletion_before_the_commit_of_a_prune_is_a_violation_on_a_disk_with_spa
 
 
 def order_prune_while_syncs_fail(code):
-    """Return the holders of round 1 after every fsync has failed with the errno code during a prune of it."""
+    """Return the replicas of round 1 after every fsync has failed with the errno code during a prune of it."""
     with run_fleet(3, 3, settings=SETTINGS, is_audited=False) as simulation:
         simulation.wait_for_round(6, simulation.hosts)
         for host in simulation.hosts:
@@ -58,13 +58,13 @@ def order_prune_while_syncs_fail(code):
         via = simulation.hosts[0]
         request = simulation.operator.submit(via, simulation.operator.sign_change(via, pruned_round_count=4))
         simulation.run_for(30.0)
-        assert request.round is None and len(simulation.list_round_holders(4)) >= 5
-        return simulation.list_round_holders(1)
+        assert request.round is None and len(simulation.list_round_replicas(4)) >= 5
+        return simulation.list_round_replicas(1)
 
 
-@pytest.mark.parametrize(("code", "holder_count"), [(errno.ENOSPC, 0), (errno.EDQUOT, 0), (errno.EIO, 5)])
-def test_pending_prune_deletes_only_if_an_fsync_reports_a_lack_of_space(code, holder_count):
-    assert len(order_prune_while_syncs_fail(code)) == holder_count
+@pytest.mark.parametrize(("code", "replica_count"), [(errno.ENOSPC, 0), (errno.EDQUOT, 0), (errno.EIO, 5)])
+def test_pending_prune_deletes_only_if_an_fsync_reports_a_lack_of_space(code, replica_count):
+    assert len(order_prune_while_syncs_fail(code)) == replica_count
 
 
 def test_deletion_before_the_commit_of_a_prune_is_a_violation_after_another_fsync_error(monkeypatch):
@@ -136,7 +136,7 @@ def test_update_of_a_retained_round_that_is_reported_as_pruned_is_a_violation():
 def test_prune_deletes_a_file_whose_directory_fsync_failed(suffix, monkeypatch):
     with run_fleet(3, 3, 3, settings=SETTINGS) as simulation:
         simulation.wait_for_round(8, simulation.hosts)
-        host, *_ = simulation.list_other_hosts(simulation.list_round_holders(1))
+        host, *_ = simulation.list_other_hosts(simulation.list_round_replicas(1))
 
         def fail_sync(path):
             raise OSError(errno.ENOSPC, "No space left on device", path)

@@ -21,7 +21,7 @@ from hubfleet.ledger.record import Commit
 from hubfleet.ledger.roster import Settings
 from hubfleet.ledger.round_ranges import contains_round, parse_ranges
 from hubfleet.membership.member_drain import PreparationState, PrepareChange, Step
-from hubfleet.membership.pending_change import ProposeChange, Staging
+from hubfleet.membership.pending_change import PendingRosterChange, ProposeChange
 from hubfleet.runtime.tasks import get_time
 from hubfleet.transport.channel import RefusedError
 from simulator import FleetConfig, Host, Simulation, Site, Violation, create_sites, store
@@ -121,11 +121,11 @@ def test_update_of_a_dead_peer_is_included_after_its_removal():
         known_ids = set(checker.acknowledgements)
         simulation.run_until(lambda: checker.acknowledgements.keys() - known_ids, 60, "an acknowledgement")
         update_id = min(checker.acknowledgements.keys() - known_ids)
-        holders = checker.acknowledgements[update_id].list_surviving_holders()
+        replicas = checker.acknowledgements[update_id].list_surviving_replicas()
         owner = simulation.hosts_by_name[checker.acknowledgements[update_id].submission.peer]
-        for host in holders:
+        for host in replicas:
             host.kill()
-        via = simulation.list_other_hosts(holders)[0]
+        via = simulation.list_other_hosts(replicas)[0]
         round_number = commit_change(simulation, via, removed=[owner], abandoned_update_owners=(owner.id,))
         retire_hosts([owner])
     assert checker.included_rounds[update_id] > round_number
@@ -142,7 +142,7 @@ def test_box_that_has_just_died_is_replaced_without_waiting_for_it(stop):
         assert simulation.now - start_time < 25
 
 
-def test_drain_passes_over_holders_that_have_just_stopped():
+def test_drain_passes_over_replicas_that_have_just_stopped():
     with run_fleet(*[1] * 9, settings=PERIODIC) as simulation:
         simulation.run_for(10.0)
         leaving, *others = [host for host in simulation.hosts if store.list_archive_paths(host.disk.files)]
@@ -219,9 +219,9 @@ def test_change_of_max_staleness_keeps_the_state_of_an_update_right(first, secon
         known_ids = set(checker.acknowledgements)
         simulation.run_until(lambda: checker.acknowledgements.keys() - known_ids, 60, "an acknowledgement")
         update_id = min(checker.acknowledgements.keys() - known_ids)
-        holders = checker.acknowledgements[update_id].list_surviving_holders()
-        via = simulation.list_other_hosts(holders)[0]
-        for host in holders:
+        replicas = checker.acknowledgements[update_id].list_surviving_replicas()
+        via = simulation.list_other_hosts(replicas)[0]
+        for host in replicas:
             host.kill()
         commit_setting = partial(commit_change, simulation, via)
         commit_setting(settings=msgspec.structs.replace(SETTINGS, max_staleness=second))
@@ -270,13 +270,13 @@ def test_vote_gossip_follows_a_new_heartbeat_interval():
 
 
 @pytest.mark.parametrize("skips_drain", [False, True])
-def test_removing_all_holders_of_a_round_loses_it_only_if_the_operator_accepts_that(skips_drain):
+def test_removing_all_replicas_of_a_round_loses_it_only_if_the_operator_accepts_that(skips_drain):
     with run_fleet(*[1] * 11, is_audited=not skips_drain) as simulation:
         run_rounds(simulation, 5)
-        holders = simulation.list_round_holders(1)
-        assert len(holders) == 5
-        via = simulation.list_other_hosts(holders)[0]
-        fields = {"removed": holders, "skips_drain": skips_drain}
+        replicas = simulation.list_round_replicas(1)
+        assert len(replicas) == 5
+        via = simulation.list_other_hosts(replicas)[0]
+        fields = {"removed": replicas, "skips_drain": skips_drain}
         if skips_drain:
             request = submit_change(simulation, via, **fields)
             simulation.run_until(lambda: request.error, 60, "the refusal")
@@ -284,28 +284,28 @@ def test_removing_all_holders_of_a_round_loses_it_only_if_the_operator_accepts_t
             assert contains_round(ranges, 1)
             fields["abandoned_rounds"] = tuple(ranges)
         commit_change(simulation, via, **fields)
-        assert (len(simulation.list_round_holders(1)) >= 3) != skips_drain
+        assert (len(simulation.list_round_replicas(1)) >= 3) != skips_drain
         run_rounds(simulation, 1)
-        retire_hosts(holders)
+        retire_hosts(replicas)
 
 
 def test_copies_of_a_refused_removal_are_deleted_once_its_change_has_expired():
     with run_fleet(*[1] * 13, settings=PERIODIC) as simulation:
         run_rounds(simulation, 8)
-        holders, rounds = simulation.list_round_holders(1), range(1, 7)
-        via = simulation.list_other_hosts(holders)[0]
-        for host in holders:
+        replicas, rounds = simulation.list_round_replicas(1), range(1, 7)
+        via = simulation.list_other_hosts(replicas)[0]
+        for host in replicas:
             host.kill()
-        request = submit_change(simulation, via, removed=holders)
+        request = submit_change(simulation, via, removed=replicas)
         simulation.run_until(lambda: request.error, 120, "the refusal")
-        for host in holders:
+        for host in replicas:
             host.start()
-        assert max(len(simulation.list_round_holders(number)) for number in rounds) > 5
+        assert max(len(simulation.list_round_replicas(number)) for number in rounds) > 5
 
         for _ in range(count_valid_rounds(PERIODIC) + 4):
             run_rounds(simulation, 1)
 
-        assert {len(simulation.list_round_holders(number)) for number in rounds} == {5}
+        assert {len(simulation.list_round_replicas(number)) for number in rounds} == {5}
 
 
 def remove_old_majority(seed):
@@ -329,7 +329,7 @@ def test_old_majority_waits_until_the_new_roster_has_the_model(seed):
 
 def test_removing_the_old_majority_without_staging_violates_rule_s1(monkeypatch):
     """Disk latencies are random, and in about one run of eight the slow peers store the model in time anyway."""
-    monkeypatch.setattr(Staging, "is_staged", lambda self, holders, now: True)
+    monkeypatch.setattr(PendingRosterChange, "is_staged", lambda self, replicas, now: True)
     with pytest.raises(Violation, match="rule S1"):
         for seed in STAGING_SEEDS:
             remove_old_majority(seed)
@@ -574,26 +574,26 @@ def test_refusal_after_a_healed_partition_counts_the_reconnected_members():
         assert "add at most 4 at once" in str(request.error)
 
 
-def test_peer_that_outbids_every_ballot_costs_a_change_only_one_ballot(monkeypatch):
+def test_peer_that_preempteds_every_ballot_costs_a_change_only_one_ballot(monkeypatch):
     """Rule S5: otherwise a flapping peer could restart the round for as long as the change is offered."""
     with run_fleet(*[1] * 5, spares=(0,) * 4, settings=Settings()) as simulation:
-        coordinator, (outbidder, via) = partition_and_heal_within_round(simulation)
+        coordinator, (preemptor, via) = partition_and_heal_within_round(simulation)
         ballot_number = coordinator.peer.components.follower.heartbeat.ballot[0]
-        components, ballots = outbidder.peer.components, set()
+        components, ballots = preemptor.peer.components, set()
 
-        def outbid_heartbeat(heartbeat):
+        def preempt_heartbeat(heartbeat):
             if heartbeat.ballot[0] > ballot_number and heartbeat.ballot not in ballots:
                 ballots.add(heartbeat.ballot)
                 components.state.acceptor = components.state.acceptor.promise(
-                    (heartbeat.ballot[0] + 1, 0, outbidder.id, 0)
+                    (heartbeat.ballot[0] + 1, 0, preemptor.id, 0)
                 )
             return False
 
         with monkeypatch.context() as patch:
-            patch.setattr(components.voter, "_may_accept", outbid_heartbeat)
+            patch.setattr(components.voter, "_may_accept", preempt_heartbeat)
             request = submit_change(simulation, via, added_count=4)
             simulation.run_until(lambda: request.error, 20, "the refusal")
         assert "4 of its 9 members can vote" in str(request.error)
         assert len(ballots) == 1
-        removed = simulation.list_other_hosts([coordinator, outbidder, via])
+        removed = simulation.list_other_hosts([coordinator, preemptor, via])
         assert commit_change(simulation, via, removed=removed) == 3

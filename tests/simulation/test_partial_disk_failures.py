@@ -36,8 +36,8 @@ def restart_read_only(monkeypatch, host, is_aborted=False):
 @pytest.mark.parametrize("is_aborted", [False, True])
 def test_last_copy_of_an_update_is_included_after_a_restart_on_a_read_only_disk(monkeypatch, is_aborted):
     with test_update_durability.run_fleet() as simulation:
-        update_id, owner, holder = find_copies(simulation)
-        holder.lose_power()
+        update_id, owner, replica = find_copies(simulation)
+        replica.lose_power()
         restart_read_only(monkeypatch, owner, is_aborted)
 
         wait_for_inclusion(simulation, update_id)
@@ -51,19 +51,19 @@ def test_last_copy_of_an_update_is_included_after_a_restart_on_a_read_only_disk(
 @pytest.mark.parametrize("is_aborted", [False, True])
 def test_second_copy_of_an_update_is_included_after_a_restart_on_a_read_only_disk(monkeypatch, is_aborted):
     with test_update_durability.run_fleet() as simulation:
-        update_id, owner, holder = find_copies(simulation)
+        update_id, owner, replica = find_copies(simulation)
         owner.lose_power()
-        restart_read_only(monkeypatch, holder, is_aborted)
+        restart_read_only(monkeypatch, replica, is_aborted)
 
         wait_for_inclusion(simulation, update_id)
 
 
 def test_update_of_an_older_store_version_is_included_after_a_restart_on_a_read_only_disk(monkeypatch):
     with test_update_durability.run_fleet() as simulation:
-        update_id, owner, holder = find_copies(simulation)
+        update_id, owner, replica = find_copies(simulation)
         owner.lose_power()
         monkeypatch.setattr("hubfleet.aggregation.vector_store.FIRST_SYNCING_STORE_VERSION", 255)
-        restart_read_only(monkeypatch, holder)
+        restart_read_only(monkeypatch, replica)
 
         wait_for_inclusion(simulation, update_id)
 
@@ -89,11 +89,11 @@ def prevent_rewrite(monkeypatch, host, update_id, cause, code):
 
 @pytest.mark.parametrize("code", [errno.EIO, errno.ENOSPC, errno.EROFS], ids=errno.errorcode.get)
 @pytest.mark.parametrize("cause", ["version", "trailer"])
-@pytest.mark.parametrize("is_owner", [True, False], ids=["owner", "holder"])
+@pytest.mark.parametrize("is_owner", [True, False], ids=["owner", "replica"])
 def test_last_copy_of_an_update_is_included_although_its_rewrite_fails(monkeypatch, is_owner, cause, code):
     with test_update_durability.run_fleet() as simulation:
-        update_id, owner, holder = find_copies(simulation)
-        failing, lost = (owner, holder) if is_owner else (holder, owner)
+        update_id, owner, replica = find_copies(simulation)
+        failing, lost = (owner, replica) if is_owner else (replica, owner)
         cut_id = simulation.partition([failing], simulation.list_other_hosts([failing]))
         lost.lose_power()
         prevent_rewrite(monkeypatch, failing, update_id, cause, code)
@@ -105,11 +105,11 @@ def test_last_copy_of_an_update_is_included_although_its_rewrite_fails(monkeypat
 
 
 @pytest.mark.parametrize("cause", ["version", "trailer"])
-@pytest.mark.parametrize("is_owner", [True, False], ids=["owner", "holder"])
+@pytest.mark.parametrize("is_owner", [True, False], ids=["owner", "replica"])
 def test_update_file_counts_as_no_copy_until_its_rewrite_succeeds(monkeypatch, is_owner, cause):
     with test_update_durability.run_fleet() as simulation:
-        update_id, owner, holder = find_copies(simulation)
-        failing = owner if is_owner else holder
+        update_id, owner, replica = find_copies(simulation)
+        failing = owner if is_owner else replica
 
         async def is_stored(peer):
             vector_store = peer.components.vector_store
@@ -120,7 +120,7 @@ def test_update_file_counts_as_no_copy_until_its_rewrite_succeeds(monkeypatch, i
 
         assert not simulation.call_peer(failing, is_stored)
         assert (
-            len(test_update_durability.list_holders(simulation.list_other_hosts([failing]), update_id)) == 2
+            len(test_update_durability.list_replicas(simulation.list_other_hosts([failing]), update_id)) == 2
         )
         monkeypatch.undo()
         simulation.run_for(10.0)
@@ -141,16 +141,16 @@ def test_repeated_write_of_an_update_fails_while_its_directory_cannot_be_synced(
         simulation.call_peer(owner, repeat_write)
 
 
-def test_recovery_does_not_lock_out_the_last_holder_after_its_restart_on_a_read_only_disk(monkeypatch):
+def test_recovery_does_not_lock_out_the_last_replica_after_its_restart_on_a_read_only_disk(monkeypatch):
     with run_fleet(*[1] * 7) as simulation:
-        holder, *lost = simulation.list_round_holders(1)
-        via = simulation.list_other_hosts([holder, *lost])[0]
+        replica, *lost = simulation.list_round_replicas(1)
+        via = simulation.list_other_hosts([replica, *lost])[0]
         for host in lost:
             host.lose_power()
-        restart_read_only(monkeypatch, holder)
+        restart_read_only(monkeypatch, replica)
         simulation.run_for(30.0)
 
-        with pytest.raises(ConflictError, match=f"{holder.name} cannot write"):
+        with pytest.raises(ConflictError, match=f"{replica.name} cannot write"):
             collect_status(simulation, via)
 
         assert simulation.call_peer(via, lambda peer: peer.get_model(1))
@@ -186,7 +186,7 @@ async def get_disk_error(peer):
 
 def test_hung_verification_blocks_no_cleanup_and_is_reported():
     with run_fleet(*[1] * 7) as simulation:
-        host = simulation.list_round_holders(1)[0]
+        host = simulation.list_round_replicas(1)[0]
         events = hang_next_archive_read(host)
         simulation.run_until(lambda: events, 120, "the hung read")
 
@@ -208,21 +208,21 @@ def test_hung_verification_blocks_no_cleanup_and_is_reported():
 def test_old_update_that_is_only_in_the_page_cache_survives_failed_rewrites(monkeypatch):
     """Store version 2 confirmed a file after a failed fsync and a restart."""
     with test_update_durability.run_fleet() as simulation:
-        update_id, owner, holder = find_copies(simulation)
-        cut_id = simulation.partition([holder], simulation.list_other_hosts([holder]))
+        update_id, owner, replica = find_copies(simulation)
+        cut_id = simulation.partition([replica], simulation.list_other_hosts([replica]))
         owner.lose_power()
-        holder.kill()
-        files, path = holder.disk.files, store.get_update_path(update_id)
+        replica.kill()
+        files, path = replica.disk.files, store.get_update_path(update_id)
         data = files.read_durable(path)
         files.overwrite_file(path, bytes(len(data)))
         files.write(path, 0, data)
         files.get_file(path).fail_sync()
         monkeypatch.setattr("hubfleet.aggregation.vector_store.FIRST_SYNCING_STORE_VERSION", 255)
-        holder.fail_syncs(errno.EIO, prefixes=(path,))
-        holder.start()
+        replica.fail_syncs(errno.EIO, prefixes=(path,))
+        replica.start()
         simulation.run_for(20.0)
 
-        holder.repair_syncs()
+        replica.repair_syncs()
         simulation.run_for(10.0)
 
         assert files.read_durable(path) == data

@@ -27,13 +27,13 @@ SETTINGS = Settings(round_period=0.0, collect_timeout=15.0, hub_count=5)
 
 
 def plant_proposal_on_the_first_report(monkeypatch):
-    add_draft_progress = Round._add_draft_progress
+    add_candidate_progress = Round._add_candidate_progress
 
     def count_report_as_quorum(round_state, *arguments):
-        add_draft_progress(round_state, *arguments)
+        add_candidate_progress(round_state, *arguments)
         round_state._results = dict.fromkeys(round_state._results, round_state._roster.bitmap)
 
-    monkeypatch.setattr(Round, "_add_draft_progress", count_report_as_quorum)
+    monkeypatch.setattr(Round, "_add_candidate_progress", count_report_as_quorum)
 
 
 def plant_vote_before_model_is_stored(monkeypatch):
@@ -86,8 +86,8 @@ def plant_pruning_before_confirmation(monkeypatch):
         return build_record(ledger, model, **fields | {"archived_round_count": ledger.round + 1})
 
     monkeypatch.setattr(Ledger, "build_record", count_every_round_as_archived)
-    # The check of the holders before a deletion is a second confirmation.
-    monkeypatch.setattr("hubfleet.archive.archive.Archive._must_check_holders", lambda *_: False)
+    # The check of the replicas before a deletion is a second confirmation.
+    monkeypatch.setattr("hubfleet.archive.archive.Archive._must_check_replicas", lambda *_: False)
 
 
 def plant_doubled_coefficients(monkeypatch):

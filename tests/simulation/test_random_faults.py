@@ -12,7 +12,7 @@ from hubfleet.aggregation import vector_store
 from hubfleet.aggregation.vector_store import VectorStore
 from hubfleet.archive.drain import ArchiveDrain, DrainReport
 from hubfleet.archive.space import ArchiveSpace
-from hubfleet.codec.checksum import Projector
+from hubfleet.codec.checksum import ChecksumCalculator
 from hubfleet.consensus.catch_up import StartupCatchUp
 from hubfleet.dissemination import latest_model
 from hubfleet.fault_table import FaultTable
@@ -32,7 +32,7 @@ def plant_enomem_taken_for_damage(monkeypatch):
 
 
 def plant_unchecked_sums(monkeypatch):
-    monkeypatch.setattr(Projector, "find_wrong_offsets", lambda *args: set())
+    monkeypatch.setattr(ChecksumCalculator, "find_wrong_offsets", lambda *args: set())
     monkeypatch.setattr(
         vector_store, "compute_verified_sum", lambda layout, *args: layout.sum_weighted(*args)
     )
@@ -111,7 +111,7 @@ def plant_unread_updates(monkeypatch):
     monkeypatch.setattr(VectorStore, "_read_device_block", lambda *args: None)
 
 
-def plant_removal_that_ignores_silent_holders(monkeypatch):
+def plant_removal_that_ignores_silent_replicas(monkeypatch):
     explain_refusal = member_drain.explain_refusal
     monkeypatch.setattr(
         member_drain,
@@ -149,9 +149,9 @@ def plant_trust_in_an_old_round_list(monkeypatch):
         (plant_publication_before_catch_up, "reimage_hosts", "publication .* after round"),
         (plant_stable_path_linked_to_the_store, "overwrite_stable_path", "P2|fencing"),
         (plant_deletion_to_free_space, "shrink_disks", "P2 .* removes archive/"),
-        (plant_removal_without_drain, "remove_holders", "removal"),
-        (plant_unread_updates, "fail_disk_of_isolated_holder", "P3 .* is not replaced"),
-        (plant_removal_that_ignores_silent_holders, "remove_partner_of_reimaged_host", "removal"),
+        (plant_removal_without_drain, "remove_replicas", "removal"),
+        (plant_unread_updates, "fail_disk_of_isolated_replica", "P3 .* is not replaced"),
+        (plant_removal_that_ignores_silent_replicas, "remove_partner_of_reimaged_host", "removal"),
     ],
 )
 def test_random_fault_exposes_the_planted_bug(monkeypatch, plant_bug, fault_name, message_pattern):

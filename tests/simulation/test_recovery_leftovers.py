@@ -23,14 +23,14 @@ from tests.simulation.test_scenarios import create_config, start_fleet
 
 def test_published_model_replaces_the_damaged_copy_of_the_latest_round():
     with open_simulation(*[1] * 7) as simulation:
-        holder, *stale = survivors = simulation.hosts[:3]
+        replica, *stale = survivors = simulation.hosts[:3]
         latest_round = commit_without(simulation, stale, 4)
         simulation.run_for(1.0)
-        restart_survivors(simulation, [holder])
-        damage_model(holder, latest_round)
+        restart_survivors(simulation, [replica])
+        damage_model(replica, latest_round)
         restart_survivors(simulation, survivors)
 
-        draft = recover_fleet(simulation, holder)
+        draft = recover_fleet(simulation, replica)
 
         assert draft.recovery_status.plan.model_round == latest_round
         views = verify_history(simulation, survivors, draft)
@@ -154,8 +154,8 @@ def test_initial_round_is_restored_from_the_provisioned_model(is_deleted):
 
         assert draft.recovery_status.plan.missing_rounds == []
         wait_for_rounds(simulation, survivors, draft.parent.round + 8)
-        holders = simulation.call_peer(survivors[2], lambda peer: peer.components.history.find_holders(0))
-        assert len(holders) == 3
+        replicas = simulation.call_peer(survivors[2], lambda peer: peer.components.history.find_replicas(0))
+        assert len(replicas) == 3
 
 
 def lose_majority_during_removal(simulation, survivors, via):

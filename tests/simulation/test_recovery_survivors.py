@@ -76,13 +76,13 @@ def test_recovery_is_refused_behind_the_rounds_of_a_survivor_with_a_damaged_stat
 
 
 @pytest.mark.parametrize("via_index", [0, 1])
-def test_newest_intact_model_is_used_if_the_latest_is_damaged_while_its_holder_runs(via_index):
+def test_newest_intact_model_is_used_if_the_latest_is_damaged_while_its_replica_runs(via_index):
     with open_simulation(*[1] * 7) as simulation:
-        holder, *stale = survivors = simulation.hosts[:3]
+        replica, *stale = survivors = simulation.hosts[:3]
         latest_round = commit_without(simulation, stale, 12)
-        restart_survivors(simulation, [holder])
-        damage_model(holder, latest_round)
-        holder.overwrite_stable_path(b"damaged")
+        restart_survivors(simulation, [replica])
+        damage_model(replica, latest_round)
+        replica.overwrite_stable_path(b"damaged")
         for host in stale:
             host.start()
         simulation.run_for(30.0)
@@ -188,7 +188,7 @@ def test_start_through_an_indirectly_connected_peer_finds_the_fleet_running():
         simulation.partition([via], simulation.hosts[3:])
         simulation.run_for(60.0)
 
-        start_status = simulation.call_peer(via, lambda peer: peer.founding.collect_start_status())
+        start_status = simulation.call_peer(via, lambda peer: peer.bootstrap.collect_start_status())
 
         assert start_status.process_ids == {}
 

@@ -12,7 +12,7 @@ from hubfleet.ledger.roster import Timeline
 from hubfleet.storage.durable import encode_with_checksum
 from hubfleet.transport.admission import EpochNotice
 from simulator.keyring import sign_as_admin
-from tests.simulation.test_founding import read_state
+from tests.simulation.test_bootstrap import read_state
 from tests.simulation.test_membership import commit_change, run_fleet, run_rounds
 from tests.simulation.test_recovery import (
     freeze_survivors,

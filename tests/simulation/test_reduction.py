@@ -6,7 +6,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from hubfleet.aggregation.reduction import Members, ReduceShard, Shard, ShardReducer
+from hubfleet.aggregation.reduction import ReduceShard, RoundInputs, Shard, ShardReducer
 from hubfleet.aggregation.upload import Upload
 from hubfleet.ledger.size_history import SizeHistory
 from hubfleet.transport.channel import RefusedError
@@ -15,20 +15,20 @@ from tests.simulation.fleets import assert_round_includes_every_peer, create_con
 
 
 def test_17_groups_are_summed_correctly_and_at_most_16_at_a_time(monkeypatch):
-    """The next peer holds all chunks of each batch, so no two placements are equal. finish() audits the model."""
+    """The next peer holds all chunks of each batch, so no two shard maps are equal. finish() audits the model."""
     initialize_upload, sum_group = Upload.__init__, ShardReducer._sum_group
-    active_counts, observed_counts, placements = Counter(), set(), set()
+    active_counts, observed_counts, shard_maps = Counter(), set(), set()
 
     def place_on_next_peer(upload, context, current_plan, transfers, vector):
         initialize_upload(upload, context, current_plan, transfers, vector)
-        upload._holders = [(context.peer_id + 1) % 34] * len(transfers.geometry.chunks)
+        upload._shard_owners = [(context.peer_id + 1) % 34] * len(transfers.chunk_layout.chunks)
 
-    async def count_groups(reducer, placement, terms, chunks):
-        placements.add(placement)
+    async def count_groups(reducer, shard_map, terms, chunks):
+        shard_maps.add(shard_map)
         active_counts[reducer, chunks] += 1
         observed_counts.add(active_counts[reducer, chunks])
         try:
-            return await sum_group(reducer, placement, terms, chunks)
+            return await sum_group(reducer, shard_map, terms, chunks)
         finally:
             active_counts[reducer, chunks] -= 1
 
@@ -36,7 +36,7 @@ def test_17_groups_are_summed_correctly_and_at_most_16_at_a_time(monkeypatch):
     monkeypatch.setattr(ShardReducer, "_sum_group", count_groups)
     with Simulation(create_config(create_sites(*[2] * 17), training_time=3.0), 0) as simulation:
         assert_round_includes_every_peer(simulation, 1)
-        assert len(placements) >= 17
+        assert len(shard_maps) >= 17
         simulation.finish()
     assert max(observed_counts) == 16
 
@@ -58,12 +58,12 @@ def test_repeated_request_joins_the_computation_and_a_later_plan_cancels_it(monk
         simulation.run_for(10.0)
         caller, hub, _ = simulation.hosts
         store = hub.peer.components.vector_store
-        checksum = store.projector.compute_checksum(bytes(store.geometry.vector_size))
-        members = Members(0, (), (), (), {}, (), SizeHistory())
+        checksum = store.calculator.compute_checksum(bytes(store.chunk_layout.vector_size))
+        round_inputs = RoundInputs(0, (), (), (), {}, (), SizeHistory())
 
         def request_shard(plan_id, batch_id):
-            group = ((hub.id, len(store.geometry.chunks)),), (((1.0, 1.0), batch_id),)
-            request = ReduceShard(1, 0, 1, (group,), checksum, replace(members, plan_id=plan_id))
+            group = ((hub.id, len(store.chunk_layout.chunks)),), (((1.0, 1.0), batch_id),)
+            request = ReduceShard(1, 0, 1, (group,), checksum, replace(round_inputs, plan_id=plan_id))
             messenger = caller.peer.components.context.messenger
             task = caller.loop.create_task(messenger.call(hub.id, request, Shard, extra_timeout=60.0))
             simulation.run_for(1.0)

@@ -8,7 +8,7 @@ from hubfleet.consensus.state import STATE_PATH
 from hubfleet.provisioning.recovery import RecoveryDraft
 from hubfleet.storage.durable import encode_with_checksum
 from simulator import Simulation
-from tests.simulation.test_founding import read_state, run_until_durable, start_hosts
+from tests.simulation.test_bootstrap import read_state, run_until_durable, start_hosts
 from tests.simulation.test_membership import run_rounds
 from tests.simulation.test_recovery import collect_status, freeze_survivors, install_draft, recover_fleet
 from tests.simulation.test_scenarios import create_config, start_fleet
@@ -18,7 +18,7 @@ def test_store_that_was_set_aside_before_its_registration_is_fenced():
     with Simulation(create_config(2, 2, 1)) as simulation:
         *founders, late = simulation.hosts
         start_hosts(simulation, founders)
-        simulation.found_fleet(founders[0])
+        simulation.bootstrap_fleet(founders[0])
         simulation.wait_for_round(1, founders)
         late.start()
         run_until_durable(simulation, lambda state: not state.is_unused, 5)
@@ -102,7 +102,7 @@ def test_store_that_was_swapped_twice_during_its_registration_does_not_vote(is_a
     with Simulation(create_config(2, 2, 1)) as simulation:
         *founders, late = simulation.hosts
         start_hosts(simulation, founders)
-        simulation.found_fleet(founders[0])
+        simulation.bootstrap_fleet(founders[0])
         simulation.wait_for_round(1, founders)
         late.start()
         run_until_saved(simulation, late, lambda state: not state.is_unused)

@@ -84,14 +84,14 @@ def test_healed_bit_flip_in_an_old_model_does_not_fence_at_a_later_reboot(seed):
 
 
 @pytest.mark.parametrize("live_index", range(5))
-def test_model_is_fetched_although_4_of_its_5_holders_are_paused(live_index):
+def test_model_is_fetched_although_4_of_its_5_replicas_are_paused(live_index):
     with Simulation(create_config(create_sites(6, 3, 2, 1), training_time=3.0)) as simulation:
         run_to_round(simulation, 2)
-        simulation.run_until(lambda: len(simulation.list_round_holders(1)) == 5, 600, "round 1 to be pruned")
-        holders = simulation.list_round_holders(1)
-        for holder in holders[:live_index] + holders[live_index + 1 :]:
-            holder.pause()
-        reader = simulation.list_other_hosts(holders)[0]
+        simulation.run_until(lambda: len(simulation.list_round_replicas(1)) == 5, 600, "round 1 to be pruned")
+        replicas = simulation.list_round_replicas(1)
+        for replica in replicas[:live_index] + replicas[live_index + 1 :]:
+            replica.pause()
+        reader = simulation.list_other_hosts(replicas)[0]
         model = simulation.call_peer(reader, lambda peer: peer.get_model(1))
         assert hashlib.sha256(model).hexdigest() == simulation.history.reports[1].model_hash
         simulation.finish()

@@ -15,7 +15,7 @@ from tests.simulation.fleets import create_config, run_to_round
 from tests.simulation.test_membership import commit_change
 from tests.simulation.test_recovery import recover_fleet
 from tests.simulation.test_storage_limits import wait_for_inclusion
-from tests.simulation.test_update_durability import find_update, list_holders
+from tests.simulation.test_update_durability import find_update, list_replicas
 
 REMOTE, SITE = Acknowledgement.REMOTE, Acknowledgement.SITE
 
@@ -38,8 +38,8 @@ def run_fleet(
         yield simulation
 
 
-def list_holder_sites(simulation, update_id):
-    return sorted(host.site for host in list_holders(simulation.hosts, update_id))
+def list_replica_sites(simulation, update_id):
+    return sorted(host.site for host in list_replicas(simulation.hosts, update_id))
 
 
 def submit_update(simulation, host):
@@ -66,7 +66,7 @@ def test_acknowledged_update_survives_the_destruction_of_its_site(owner_index):
 
         simulation.run_until(list_new_ids, 900, "an acknowledgement")
         (update_id,) = list_new_ids()
-        assert len(set(list_holder_sites(simulation, update_id))) == 2
+        assert len(set(list_replica_sites(simulation, update_id))) == 2
         for host in site:
             host.wipe_disk()
 
@@ -75,7 +75,7 @@ def test_acknowledged_update_survives_the_destruction_of_its_site(owner_index):
 
 def test_checker_reports_a_second_copy_in_the_same_site(monkeypatch):
     monkeypatch.setattr(Routes, "may_hold_other_copy", lambda routes, peer_id: True)
-    monkeypatch.setattr(Routes, "list_holders", lambda routes, *_: [routes._context.peer_id ^ 1])
+    monkeypatch.setattr(Routes, "list_replicas", lambda routes, *_: [routes._context.peer_id ^ 1])
     with pytest.raises(Violation, match="stored only in sites"), run_fleet(site_sizes=(2, 2, 2)):
         pass
 
@@ -84,25 +84,25 @@ def test_checker_reports_a_second_copy_in_the_same_site(monkeypatch):
 def test_each_update_has_two_copies_in_two_sites_and_joins_the_next_round(site_sizes, hub_count):
     with run_fleet(site_sizes=site_sizes, hub_count=hub_count) as simulation:
         for owner in simulation.hosts:
-            sites = list_holder_sites(simulation, find_update(simulation, owner))
+            sites = list_replica_sites(simulation, find_update(simulation, owner))
             assert len(sites) == len(set(sites)) == 2
 
         assert len(run_to_round(simulation, 2).updates) == len(simulation.hosts)
 
 
 @pytest.mark.parametrize("site_sizes", [(3, 3, 3), (3, 4)])
-@pytest.mark.parametrize("is_owner_lost", [False, True], ids=["holder", "owner"])
+@pytest.mark.parametrize("is_owner_lost", [False, True], ids=["replica", "owner"])
 def test_replacement_is_outside_the_site_of_the_remaining_copy(site_sizes, is_owner_lost):
     with run_fleet(site_sizes=site_sizes) as simulation:
         update_id = find_update(simulation, simulation.hosts[0])
-        owner, holder = list_holders(simulation.hosts, update_id)
-        (owner if is_owner_lost else holder).wipe_disk()
+        owner, replica = list_replicas(simulation.hosts, update_id)
+        (owner if is_owner_lost else replica).wipe_disk()
 
         simulation.run_until(
-            lambda: len(list_holder_sites(simulation, update_id)) > 1, 120, "the replacement"
+            lambda: len(list_replica_sites(simulation, update_id)) > 1, 120, "the replacement"
         )
 
-        assert len(set(list_holder_sites(simulation, update_id))) == 2
+        assert len(set(list_replica_sites(simulation, update_id))) == 2
 
 
 def test_cut_off_site_acknowledges_only_after_its_link_returns():
@@ -120,7 +120,7 @@ def test_cut_off_site_acknowledges_only_after_its_link_returns():
 
         simulation.heal_partition(cut_id)
 
-        assert len(set(list_holder_sites(simulation, submit_update(simulation, site[0])))) == 2
+        assert len(set(list_replica_sites(simulation, submit_update(simulation, site[0])))) == 2
 
 
 @pytest.mark.parametrize("failure", ["power loss", "partition", "full disk"])
@@ -149,12 +149,14 @@ def test_pending_update_gets_a_remote_copy_when_the_setting_changes():
         site = simulation.hosts[:3]
         cut_id = simulation.partition(site, simulation.hosts[3:])
         update_id = submit_update(simulation, site[0])
-        assert set(list_holder_sites(simulation, update_id)) == {site[0].site}
+        assert set(list_replica_sites(simulation, update_id)) == {site[0].site}
         simulation.run_for(20.0)
         round_number = set_acknowledgement(simulation, REMOTE)
         simulation.heal_partition(cut_id)
 
-        simulation.run_until(lambda: len(set(list_holder_sites(simulation, update_id))) == 2, 120, "the copy")
+        simulation.run_until(
+            lambda: len(set(list_replica_sites(simulation, update_id))) == 2, 120, "the copy"
+        )
         for host in site:
             host.wipe_disk()
 
@@ -172,7 +174,7 @@ def test_copies_stay_in_the_site_again_after_a_change_back():
             key for key, item in acknowledgements.items() if item.submission.base_round == round_number
         ]
 
-        assert [len(set(list_holder_sites(simulation, item))) for item in update_ids] == [1] * len(
+        assert [len(set(list_replica_sites(simulation, item))) for item in update_ids] == [1] * len(
             simulation.hosts
         )
         simulation.finish()

@@ -10,7 +10,7 @@ from hubfleet.ledger.roster import Settings
 from simulator import operator, store
 from simulator.history import Submission
 from tests.simulation import test_membership
-from tests.simulation.test_absent_holders import submit_update
+from tests.simulation.test_absent_replicas import submit_update
 from tests.simulation.test_archive_repair import (
     REPAIR_SECONDS,
     corrupt_model,
@@ -20,7 +20,7 @@ from tests.simulation.test_archive_repair import (
 )
 from tests.simulation.test_failed_disks import fail_reads_and_writes, hang_disk
 from tests.simulation.test_membership import commit_change, submit_change
-from tests.simulation.test_update_durability import list_holders
+from tests.simulation.test_update_durability import list_replicas
 
 
 def get_refusal(simulation, via, **fields):
@@ -32,24 +32,24 @@ def get_refusal(simulation, via, **fields):
 
 def test_stopped_substitute_with_the_last_intact_copy_is_not_removed():
     with run_fleet(*[1] * 11) as simulation:
-        holders = force_substitute_copy(simulation)
+        replicas = force_substitute_copy(simulation)
         simulation.run_for(REPAIR_SECONDS)
-        (substitute,) = set(simulation.list_round_holders(1)) - set(holders)
+        (substitute,) = set(simulation.list_round_replicas(1)) - set(replicas)
         substitute.kill()
-        for host in holders[:3]:
+        for host in replicas[:3]:
             host.start()
-        simulation.wait_for_round(simulation.history.latest_round + 1, holders)
-        for host in holders:
+        simulation.wait_for_round(simulation.history.latest_round + 1, replicas)
+        for host in replicas:
             corrupt_model(simulation, host, 1)
 
-        refusal = get_refusal(simulation, holders[0], removed=[substitute])
+        refusal = get_refusal(simulation, replicas[0], removed=[substitute])
         assert refusal.endswith(f"--accept-round-loss 1 --accept-update-loss {substitute.name}")
 
 
 @pytest.mark.parametrize("fault", ["EIO", "ENOMEM", "flipped bits", "no source"])
-def test_drain_replaces_a_holder_that_cannot_make_an_intact_copy(fault):
+def test_drain_replaces_a_replica_that_cannot_make_an_intact_copy(fault):
     with run_fleet(*[1] * 9) as simulation:
-        leaving, *staying = simulation.list_round_holders(1)
+        leaving, *staying = simulation.list_round_replicas(1)
         via = simulation.list_other_hosts([leaving, *staying])[0]
         for host in staying[:2]:
             if fault == "no source":
@@ -105,13 +105,13 @@ def run_idle_fleet(*site_sizes):
 def test_pair_that_the_liveness_check_still_lists_is_not_removed_by_separate_commands():
     with run_idle_fleet(2, 3, 3) as simulation:
         (coordinator,) = simulation.find_hosts_with_role("coordinator")
-        owner, holder = next(
+        owner, replica = next(
             hosts for hosts in (simulation.hosts[:2], simulation.hosts[2:4]) if coordinator not in hosts
         )
         owner.kill()
-        holder.kill()
+        replica.kill()
 
-        for host in (owner, holder):
+        for host in (owner, replica):
             assert get_refusal(simulation, coordinator, removed=[host]).endswith(f"loss {host.name}")
             commit_change(simulation, coordinator, removed=[host], abandoned_update_owners=(host.id,))
 
@@ -142,14 +142,14 @@ def test_running_box_needs_no_option_beside_a_dead_one():
         assert get_refusal(simulation, via, removed=[dead]).endswith("--accept-update-loss p1")
 
 
-def test_refusal_names_the_holders_of_an_update_that_was_handed_over():
+def test_refusal_names_the_replicas_of_an_update_that_was_handed_over():
     with run_idle_fleet(3, 3, 3) as simulation:
-        owner, *holders, via = simulation.hosts[:4]
+        owner, *replicas, via = simulation.hosts[:4]
         commit_change(simulation, via, removed=[owner])
-        for host in holders:
+        for host in replicas:
             host.kill()
 
-        assert get_refusal(simulation, via, removed=holders).endswith("--accept-update-loss p1,p2")
+        assert get_refusal(simulation, via, removed=replicas).endswith("--accept-update-loss p1,p2")
 
 
 def test_box_that_never_started_is_named_beside_a_dead_one():
@@ -164,12 +164,12 @@ def test_box_that_never_started_is_named_beside_a_dead_one():
         commit_change(simulation, via, removed=leaving, abandoned_update_owners=(1, 6))
 
 
-def test_drained_peer_is_no_second_holder_for_a_staying_owner():
+def test_drained_peer_is_no_second_replica_for_a_staying_owner():
     with run_idle_fleet(2, 3, 3) as simulation:
-        (owner, holder), others = simulation.hosts[:2], simulation.hosts[2:]
-        submit_change(simulation, others[0], removed=[holder])
-        simulation.run_until(lambda: holder.disk.files.find_inode("draining"), 60, "the drain")
-        simulation.partition([owner, holder], others)
+        (owner, replica), others = simulation.hosts[:2], simulation.hosts[2:]
+        submit_change(simulation, others[0], removed=[replica])
+        simulation.run_until(lambda: replica.disk.files.find_inode("draining"), 60, "the drain")
+        simulation.partition([owner, replica], others)
 
         with pytest.raises(UnavailableError, match="no second peer"):
             submit_update(simulation, owner)
@@ -264,7 +264,7 @@ def test_box_with_a_failed_disk_needs_the_option_only_if_the_disk_hangs(fail_dis
         commit_change(simulation, via, removed=[failed], abandoned_update_owners=owners)
 
 
-def test_leaving_holder_copies_an_update_whose_owner_has_it_and_refuses_the_drain():
+def test_leaving_replica_copies_an_update_whose_owner_has_it_and_refuses_the_drain():
     def raise_timeout():
         raise TimeoutError("a write hangs, while reads succeed")
 
@@ -273,10 +273,10 @@ def test_leaving_holder_copies_an_update_whose_owner_has_it_and_refuses_the_drai
         key = owner.name, owner.ledger.round
         simulation.history.submissions[key] = [Submission(*key, 1, 0, 0.0, simulation.now)]
         update_id = submit_update(simulation, owner)
-        assert not list_holders(others, update_id)
+        assert not list_replicas(others, update_id)
         owner.peer.components.vector_store.check_responsive = raise_timeout
 
         commit_change(simulation, others[0], removed=pair, abandoned_update_owners=(owner.id,))
 
         included_rounds = simulation.monitor.exactly_once.included_rounds
-        assert update_id in included_rounds or len(list_holders(others, update_id)) >= 2
+        assert update_id in included_rounds or len(list_replicas(others, update_id)) >= 2

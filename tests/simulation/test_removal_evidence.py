@@ -7,7 +7,7 @@ from hubfleet.errors import UnavailableError
 from hubfleet.ledger.roster import Settings
 from simulator import store
 from tests.simulation import test_removal_checks
-from tests.simulation.test_absent_holders import acknowledge_update
+from tests.simulation.test_absent_replicas import acknowledge_update
 from tests.simulation.test_membership import commit_change, run_fleet, run_rounds, submit_change
 from tests.simulation.test_removal_checks import get_refusal, run_idle_fleet
 
@@ -35,7 +35,7 @@ def cut_at_first_offer(simulation, via, hosts, is_delivered):
 def assert_rounds_are_kept(simulation, request):
     simulation.run_until(lambda: request.round or request.error, 120, "the outcome of the change")
     assert request.error is None
-    counts = {number: len(simulation.list_round_holders(number)) for number in range(1, request.round)}
+    counts = {number: len(simulation.list_round_replicas(number)) for number in range(1, request.round)}
     assert min(counts.values()) >= 3, counts
 
 
@@ -53,7 +53,7 @@ def test_rounds_that_commit_during_an_outage_of_the_removal_are_handed_over():
 
 
 @pytest.mark.parametrize("seed", [0, 1, 10, 11, 12])
-def test_rounds_are_handed_over_again_if_their_new_holder_is_wiped_before_the_commit(seed):
+def test_rounds_are_handed_over_again_if_their_new_replica_is_wiped_before_the_commit(seed):
     settings = Settings(round_period=20.0, collect_timeout=15.0)
     with run_fleet(6, 3, settings=settings, seed=seed) as simulation:
         run_rounds(simulation, 10)
@@ -107,7 +107,7 @@ def defer_update_on_pair(simulation):
 
 @pytest.mark.parametrize("is_restarted", [False, True])
 @pytest.mark.parametrize("damage", ["wipe_disk", "restore_unused_bundle", "flip_bit"])
-def test_dead_box_is_not_removed_if_the_other_holder_has_lost_its_copy(damage, is_restarted):
+def test_dead_box_is_not_removed_if_the_other_replica_has_lost_its_copy(damage, is_restarted):
     with run_idle_fleet(2, 3, 3) as simulation:
         damaged, dead, update_id = defer_update_on_pair(simulation)
         getattr(damaged, damage)(*[store.get_update_path(update_id)] * (damage == "flip_bit"))
@@ -121,7 +121,7 @@ def test_dead_box_is_not_removed_if_the_other_holder_has_lost_its_copy(damage, i
         assert refusal.endswith("--accept-update-loss p1")
 
 
-def test_dead_box_is_not_removed_after_the_removal_of_a_holder_that_had_lost_its_copy():
+def test_dead_box_is_not_removed_after_the_removal_of_a_replica_that_had_lost_its_copy():
     with run_idle_fleet(2, 3, 3) as simulation:
         wiped, dead, _ = defer_update_on_pair(simulation)
         wiped.wipe_disk()
@@ -132,11 +132,11 @@ def test_dead_box_is_not_removed_after_the_removal_of_a_holder_that_had_lost_its
         assert get_refusal(simulation, simulation.hosts[-1], removed=[dead]).endswith("loss p1")
 
 
-def test_update_of_a_removed_dead_box_is_on_two_staying_peers_if_its_holder_returns():
+def test_update_of_a_removed_dead_box_is_on_two_staying_peers_if_its_replica_returns():
     with run_idle_fleet(2, 3, 3) as simulation:
-        holder, dead, update_id = defer_update_on_pair(simulation)
-        holder.start()
-        simulation.run_until(lambda: holder.get_status().is_voter, 60, "the restart")
+        replica, dead, update_id = defer_update_on_pair(simulation)
+        replica.start()
+        simulation.run_until(lambda: replica.get_status().is_voter, 60, "the restart")
 
         commit_change(simulation, simulation.hosts[-1], removed=[dead], abandoned_update_owners=(dead.id,))
         simulation.run_for(2 * simulation.settings.failure_timeout)
@@ -203,10 +203,10 @@ def test_store_that_no_quorum_has_registered_takes_no_copy():
             acknowledge_update(simulation, owner)
 
 
-def test_removal_finishes_if_a_holder_reaches_the_staying_peers_only_through_two_leaving_ones():
+def test_removal_finishes_if_a_replica_reaches_the_staying_peers_only_through_two_leaving_ones():
     with run_idle_fleet(2, 1, 3, 3) as simulation:
-        holder, owner, bridge, *others = simulation.hosts
-        simulation.partition([holder], [bridge, *others])
+        replica, owner, bridge, *others = simulation.hosts
+        simulation.partition([replica], [bridge, *others])
         simulation.partition([owner], others)
         simulation.run_for(30.0)
         acknowledge_update(simulation, owner)

@@ -16,7 +16,7 @@ def test_handed_over_rounds_stay_after_a_power_loss_during_the_vote_on_the_remov
     settings = Settings(round_period=20.0, collect_timeout=15.0)
     with run_fleet(*[1] * 11, settings=settings, seed=seed) as simulation:
         run_rounds(simulation, 8)
-        leaving = simulation.list_round_holders(2)
+        leaving = simulation.list_round_replicas(2)
         staying = simulation.list_other_hosts(leaving)
         via, may_vote = staying[0], Voter._may_vote
         voter_ids = {host.id for host in staying[: simulation.quorum_size - 1]}
@@ -41,7 +41,7 @@ def test_handed_over_rounds_stay_after_a_power_loss_during_the_vote_on_the_remov
         monkeypatch.undo()
 
         simulation.run_until(lambda: via.ledger.roster.version, 120, "the removal")
-        assert len(set(simulation.list_round_holders(2)).intersection(staying)) >= 3
+        assert len(set(simulation.list_round_replicas(2)).intersection(staying)) >= 3
 
 
 @pytest.mark.parametrize("is_refused", [True, False], ids=["refused", "interrupted"])
@@ -61,7 +61,7 @@ def test_rounds_span_both_sites_after_a_removal_of_one_has_failed(is_refused):
 
         run_rounds(simulation, 4)
 
-        assert len({host.site for host in simulation.list_round_holders(round_number)}) == 2
+        assert len({host.site for host in simulation.list_round_replicas(round_number)}) == 2
 
 
 def fill_archive(simulation):

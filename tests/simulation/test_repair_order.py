@@ -17,7 +17,7 @@ def test_rounds_below_three_copies_are_repaired_before_the_others():
         recover_fleet(simulation, simulation.hosts[0])
 
         def count_copies():
-            return [len(simulation.list_round_holders(number)) for number in old_rounds]
+            return [len(simulation.list_round_replicas(number)) for number in old_rounds]
 
         for _ in range(6000):
             if sum(count >= 5 for count in count_copies()) >= len(old_rounds) // 4:
@@ -27,7 +27,7 @@ def test_rounds_below_three_copies_are_repaired_before_the_others():
         assert min(count_copies()) >= MIN_COPY_COUNT
 
 
-def test_holder_fetches_the_rarest_round_first(monkeypatch):
+def test_replica_fetches_the_rarest_round_first(monkeypatch):
     """Each job that starts is compared with the urgent jobs that wait in the same queue."""
     fetch_round, overtaken_counts = ArchiveCopies._fetch_round, []
 

@@ -1,4 +1,4 @@
-"""An offer is repeated every heartbeat, and carries its signatures only while the holder lacks them."""
+"""An offer is repeated every heartbeat, and carries its signatures only while the replica lacks them."""
 
 import asyncio
 
@@ -10,15 +10,15 @@ from simulator import FleetConfig, Simulation, create_sites
 from tests.simulation.internals import record_frames
 
 
-def test_signatures_travel_again_only_to_a_holder_that_lost_them():
+def test_signatures_travel_again_only_to_a_replica_that_lost_them():
     config = FleetConfig(create_sites(3, 3), Settings(), training_time=1.0, irregular_update_probability=0.0)
     with Simulation(config, seed=0) as simulation:
         simulation.start_all()
         simulation.wait_for_round(1, simulation.hosts)
         simulation.run_for(20)
         owner, frames = simulation.hosts[0], record_frames(simulation)
-        ((entry, holder_id),) = owner.peer.components.replicator.replicas.items()
-        vector_store = simulation.hosts[holder_id].peer.components.vector_store
+        ((entry, replica_id),) = owner.peer.components.replicator.replicas.items()
+        vector_store = simulation.hosts[replica_id].peer.components.vector_store
 
         def count_signatures():
             offers = [
@@ -31,26 +31,26 @@ def test_signatures_travel_again_only_to_a_holder_that_lost_them():
 
         simulation.run_for(10)
         assert set(count_signatures()) == {0}
-        simulation.call_peer(simulation.hosts[holder_id], remove_copy)
+        simulation.call_peer(simulation.hosts[replica_id], remove_copy)
         simulation.run_for(10)
         assert sum(count_signatures()) == 1
         assert vector_store.entries[entry.key].is_durable
 
 
-def test_owner_leaves_a_holder_that_relays_nothing_and_delays_a_repeated_offer(monkeypatch):
-    """The holder's keepalives let the offer wait for 60 s."""
-    key, holder_ids, serve_offer, is_valid = (0, 1), [], Transfers._serve_offer, Relay._is_valid
+def test_owner_leaves_a_replica_that_relays_nothing_and_delays_a_repeated_offer(monkeypatch):
+    """The replica's keepalives let the offer wait for 60 s."""
+    key, replica_ids, serve_offer, is_valid = (0, 1), [], Transfers._serve_offer, Relay._is_valid
 
     async def delay_repeated_offer(transfers, sender, offer, payload):
         if offer.kind == VectorKind.UPDATE and key in offer.manifest.keys:
-            if not holder_ids:
-                holder_ids.append(transfers._context.peer_id)
-            elif transfers._context.peer_id in holder_ids:
+            if not replica_ids:
+                replica_ids.append(transfers._context.peer_id)
+            elif transfers._context.peer_id in replica_ids:
                 await asyncio.Event().wait()
         return await serve_offer(transfers, sender, offer, payload)
 
     def is_relayed(relay, entry):
-        is_stalled = relay._context.peer_id in holder_ids and key in entry.manifest.keys
+        is_stalled = relay._context.peer_id in replica_ids and key in entry.manifest.keys
         return not is_stalled and is_valid(relay, entry)
 
     monkeypatch.setattr(Transfers, "_serve_offer", delay_repeated_offer)
@@ -61,6 +61,6 @@ def test_owner_leaves_a_holder_that_relays_nothing_and_delays_a_repeated_offer(m
     )
     with Simulation(config, seed=0) as simulation:
         simulation.start_all()
-        simulation.run_until(lambda: holder_ids, 60, "the first offer")
+        simulation.run_until(lambda: replica_ids, 60, "the first offer")
 
         simulation.run_until(lambda: not simulation.hosts[0].ledger.settled.is_open(key), 30, "the inclusion")

@@ -16,7 +16,7 @@ def get_record(host):
 
 
 def count_copies(simulation, rounds, hosts):
-    return sum(host in hosts for number in rounds for host in simulation.list_round_holders(number))
+    return sum(host in hosts for number in rounds for host in simulation.list_round_replicas(number))
 
 
 def flip_last_bit(data):
@@ -29,12 +29,12 @@ def test_unreachable_round_does_not_stop_deletion_and_is_archived_when_a_copy_re
     with Simulation(create_config(*[1] * 9)) as simulation:
         start_fleet(simulation, 3)
         for host in simulation.hosts:  # The archive cannot confirm round 4 before its copies are damaged.
-            host.peer.components.archive._is_first_holder = lambda number: number < 4
+            host.peer.components.archive._is_first_replica = lambda number: number < 4
         simulation.wait_for_round(7, simulation.hosts)
         absent, *others = simulation.hosts
         absent.kill()
         for host in others:
-            del host.peer.components.archive._is_first_holder
+            del host.peer.components.archive._is_first_replica
             for path in store.get_model_paths(4, simulation.history.reports[4].model_hash):
                 if inode := host.disk.files.find_inode(path):
                     host.corrupt_file(path, corrupt_data(inode.data))
@@ -42,7 +42,7 @@ def test_unreachable_round_does_not_stop_deletion_and_is_archived_when_a_copy_re
         simulation.wait_for_round(MAX_CONFIRMATION_LAG + 10, others)
 
         assert get_record(others[0]).unarchived_rounds == (4,)
-        assert [len(simulation.list_round_holders(number)) for number in range(10, 20)] == [5] * 10
+        assert [len(simulation.list_round_replicas(number)) for number in range(10, 20)] == [5] * 10
         absent.start()
         simulation.run_until(
             lambda: not get_record(others[0]).unarchived_rounds, 600, "round 4 to be archived"
@@ -59,7 +59,9 @@ def test_low_disks_give_their_copies_to_others_and_five_remain(low_count):
         expected_count = len(rounds) * max(0, low_count - 4)
         copy_counts = []
         simulation.remove_callbacks.append(
-            lambda host, path: copy_counts.extend(len(simulation.list_round_holders(item)) for item in rounds)
+            lambda host, path: copy_counts.extend(
+                len(simulation.list_round_replicas(item)) for item in rounds
+            )
         )
 
         for host in low_hosts:
@@ -83,7 +85,7 @@ def test_low_disks_give_their_copies_to_others_and_five_remain(low_count):
 def test_copy_that_was_confirmed_during_its_release_is_not_deleted(is_confirmed_meanwhile):
     with Simulation(create_config(*[1] * 9)) as simulation:
         start_fleet(simulation, 6)
-        host, other = simulation.list_round_holders(1)[:2]
+        host, other = simulation.list_round_replicas(1)[:2]
         copies = host.peer.components.archive._copies
         request = KeepRounds((1,), host.peer.components.history.get_branch(1), max_age=0.0)
 
@@ -104,9 +106,9 @@ def test_old_record_is_fetched_once_for_all_of_its_updates(monkeypatch, cache_by
     monkeypatch.setattr(history, "CACHE_BYTES", cache_bytes)
     with Simulation(create_config(*[1] * 9)) as simulation:
         start_fleet(simulation, 14)
-        holder, *_ = holders = simulation.list_round_holders(2)
-        host, *_ = simulation.list_other_hosts(holders)
-        updates = simulation.call_peer(holder, lambda peer: peer.get_round(2)).updates
+        replica, *_ = replicas = simulation.list_round_replicas(2)
+        host, *_ = simulation.list_other_hosts(replicas)
+        updates = simulation.call_peer(replica, lambda peer: peer.get_round(2)).updates
         request_sources = []
         simulation.network.taps.append(
             lambda source_id, _, header, payload: b"GetCommit" in header and request_sources.append(source_id)
@@ -130,7 +132,7 @@ def test_repair_continues_soon_after_a_long_pause_of_its_process():
     with Simulation(config) as simulation:
         start_fleet(simulation, 8)
         simulation.run_for(30.0)
-        host, *_ = simulation.list_other_hosts(simulation.list_round_holders(1))
+        host, *_ = simulation.list_other_hosts(simulation.list_round_replicas(1))
         commit = simulation.call_peer(host, lambda peer: peer.components.history.fetch_commit(1))
         repair = host.loop.create_task(host.peer.components.history.fetch_model(commit, is_repair=True))
         simulation.run_for(2.0)

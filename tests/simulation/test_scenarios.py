@@ -19,23 +19,25 @@ def start_fleet(simulation, round_number=2):
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
-def test_round_survives_the_destruction_of_its_archive_holders_one_after_another(is_restarted):
+def test_round_survives_the_destruction_of_its_archive_replicas_one_after_another(is_restarted):
     with Simulation(create_config(3, 3, 2, 2, 2, 1)) as simulation:
         start_fleet(simulation)
-        simulation.run_until(lambda: len(simulation.list_round_holders(1)) == 5, 600, "round 1 to be pruned")
-        holders = simulation.list_round_holders(1)
-        assert len({host.site for host in holders}) == 5
-        copy_count = 5 if is_restarted else 3  # A holder that is off is replaced only after its grace period.
-        for holder in holders:
-            holder.wipe_disk()
+        simulation.run_until(lambda: len(simulation.list_round_replicas(1)) == 5, 600, "round 1 to be pruned")
+        replicas = simulation.list_round_replicas(1)
+        assert len({host.site for host in replicas}) == 5
+        copy_count = (
+            5 if is_restarted else 3
+        )  # A replica that is off is replaced only after its grace period.
+        for replica in replicas:
+            replica.wipe_disk()
             if is_restarted:
-                holder.start()
+                replica.start()
             simulation.run_until(
-                lambda: len(simulation.list_round_holders(1)) >= copy_count, 600, "the repair"
+                lambda: len(simulation.list_round_replicas(1)) >= copy_count, 600, "the repair"
             )
         timeout = compute_grace_period(simulation.settings) + 600
-        simulation.run_until(lambda: len(simulation.list_round_holders(1)) >= 5, timeout, "5 copies")
-        reader = simulation.list_other_hosts(holders)[0]
+        simulation.run_until(lambda: len(simulation.list_round_replicas(1)) >= 5, timeout, "5 copies")
+        reader = simulation.list_other_hosts(replicas)[0]
         model = simulation.call_peer(reader, lambda peer: peer.get_model(1))
         assert hashlib.sha256(model).hexdigest() == simulation.history.reports[1].model_hash
         simulation.finish()

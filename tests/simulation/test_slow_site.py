@@ -68,7 +68,7 @@ def test_control_traffic_of_short_rounds_leaves_a_slow_site_time_to_catch_up(mon
         assert measure_max_lag(simulation, simulation.hosts[-12:], 150) <= 60
         round_count = simulation.history.latest_round
         assert 0 < wan_counts["GetLedger"] < 3 * round_count  # Fewer than half of the 6 gateways.
-        assert 0 < wan_counts["KeepRounds"] < 2 * 5 * 12 * round_count  # Twice from 5 holders to each peer.
+        assert 0 < wan_counts["KeepRounds"] < 2 * 5 * 12 * round_count  # Twice from 5 replicas to each peer.
 
 
 @pytest.mark.xfail(raises=(AssertionError, Violation), reason="the throttle bounds each link, not the site")

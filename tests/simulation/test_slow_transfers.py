@@ -124,7 +124,7 @@ def test_old_model_arrives_although_each_chunk_outlasts_the_request_timeout(is_r
     with run_fleet((1,) * 9, 2e6, chunk_count=4, round_count=10) as simulation:
         simulation.workload.is_submitting = False
         simulation.run_for(120.0)
-        reader = simulation.list_other_hosts(simulation.list_round_holders(1))[0]
+        reader = simulation.list_other_hosts(simulation.list_round_replicas(1))[0]
         history = reader.peer.components.history
         get_ports(simulation, reader).downlink.set_rate(0.04)
 

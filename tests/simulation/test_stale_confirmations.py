@@ -12,7 +12,7 @@ from hubfleet.errors import ConflictError, UnavailableError
 from hubfleet.ledger.change import LEASE_TIMEOUT_FACTOR
 from hubfleet.ledger.roster import Settings
 from tests.simulation import test_update_durability
-from tests.simulation.test_absent_holders import submit_update
+from tests.simulation.test_absent_replicas import submit_update
 from tests.simulation.test_membership import PERIODIC, commit_change, run_fleet, run_rounds, submit_change
 
 
@@ -41,29 +41,29 @@ def start_undecided_vote(simulation, via, **fields):
     simulation.run_until(lambda: follower.heartbeat and follower.heartbeat.proposal, 60, "the vote")
 
 
-def test_holder_that_is_one_roster_version_behind_keeps_a_confirmed_pin():
+def test_replica_that_is_one_roster_version_behind_keeps_a_confirmed_pin():
     with run_fleet(2, 2, 1, is_audited=False) as simulation:
         run_rounds(simulation, 3)
-        via, holder = simulation.hosts[:2]
-        resume_commits = delay_commits(holder)
+        via, replica = simulation.hosts[:2]
+        resume_commits = delay_commits(replica)
         commit_change(simulation, via, settings=PERIODIC)
 
         def request_pin():
             states = simulation.call_peer(
                 via,
-                lambda peer: peer.components.archive._holders.request_copies(
-                    [1], lambda *_: [holder.id], verified_since=0.0, is_pinned=True
+                lambda peer: peer.components.archive._replicas.request_copies(
+                    [1], lambda *_: [replica.id], verified_since=0.0, is_pinned=True
                 ),
             )
-            return states[1][holder.id] == CopyState.KEPT
+            return states[1][replica.id] == CopyState.KEPT
 
         is_confirmed = request_pin()
-        assert holder.ledger.roster.version == 0
+        assert replica.ledger.roster.version == 0
         resume_commits()
-        simulation.run_until(lambda: holder.ledger.roster.version, 120, "the new roster")
+        simulation.run_until(lambda: replica.ledger.roster.version, 120, "the new roster")
 
         assert is_confirmed or request_pin()
-        assert holder.peer.components.archive._copies.is_pinned(1)
+        assert replica.peer.components.archive._copies.is_pinned(1)
 
 
 def test_lagging_leaving_peer_acknowledges_nothing_during_the_vote_on_its_removal():
@@ -113,12 +113,12 @@ def test_update_whose_directory_fsync_failed_cannot_supersede_an_acknowledged_on
 def test_retry_is_not_acknowledged_while_the_update_has_no_second_copy():
     with run_fleet(2, 2, 1, settings=Settings(), is_audited=False) as simulation:
         stop_updates(simulation)
-        owner, holder, *others = simulation.hosts
+        owner, replica, *others = simulation.hosts
         update_id = submit_update(simulation, owner)
         cut_id = simulation.network.partition([owner.id], [host.id for host in others])
-        holder.wipe_disk()
+        replica.wipe_disk()
         simulation.run_for(30.0)
-        assert test_update_durability.list_holders(simulation.hosts, update_id) == [owner]
+        assert test_update_durability.list_replicas(simulation.hosts, update_id) == [owner]
 
         with pytest.raises(UnavailableError, match="no second peer"):
             submit_update(simulation, owner)
@@ -131,8 +131,8 @@ def test_retry_is_not_acknowledged_while_the_update_has_no_second_copy():
 def test_drained_peer_does_not_complete_the_partial_copy_of_an_absent_owner(monkeypatch):
     with run_fleet(2, 3, 2, settings=Settings(), is_audited=False) as simulation:
         stop_updates(simulation)
-        owner, holder, *others = simulation.hosts
-        components = holder.peer.components
+        owner, replica, *others = simulation.hosts
+        components = replica.peer.components
 
         async def wait_for_drain(transfers):
             await components.drain.changed.wait_until(lambda: is_voting)
@@ -152,7 +152,7 @@ def test_drained_peer_does_not_complete_the_partial_copy_of_an_absent_owner(monk
 
         owner.peer.components.vector_store.check_responsive = refuse_preparation
         start_undecided_vote(
-            simulation, others[-1], removed=[owner, holder], abandoned_update_owners=(owner.id,)
+            simulation, others[-1], removed=[owner, replica], abandoned_update_owners=(owner.id,)
         )
         del owner.peer.components.vector_store.check_responsive
         assert components.drain.is_active and not owner.peer.components.drain.is_active
@@ -170,40 +170,40 @@ def list_update_files(host):
 def test_copy_that_a_drain_removes_during_its_last_write_leaves_no_file():
     with run_fleet(2, 3, settings=PERIODIC, is_audited=False) as simulation:
         stop_updates(simulation)
-        owner, holder = simulation.hosts[:2]
-        components = holder.peer.components
+        owner, replica = simulation.hosts[:2]
+        components = replica.peer.components
 
         def start_drain(path, size):
             if path.startswith(UPDATE_DIRECTORY) and not components.drain.is_active:
                 components.drain._start_lease("test", frozenset())
 
-        holder.disk.on_write = start_drain
+        replica.disk.on_write = start_drain
         submit_update(simulation, owner)
         simulation.run_for(2.0)
 
         assert components.drain.is_active
-        assert list_update_files(holder) == []
+        assert list_update_files(replica) == []
 
 
 def test_copy_whose_directory_fsync_failed_is_deleted_once_its_update_is_settled():
     with run_fleet(2, 3, settings=PERIODIC, is_audited=False) as simulation:
-        holder = simulation.hosts[1]
-        sync_directory = holder.disk.sync_directory
+        replica = simulation.hosts[1]
+        sync_directory = replica.disk.sync_directory
 
         def fail_update_sync(path):
             if path == UPDATE_DIRECTORY:
                 raise OSError(errno.EIO, "Input/output error")
             sync_directory(path)
 
-        holder.disk.sync_directory = fail_update_sync
+        replica.disk.sync_directory = fail_update_sync
         simulation.run_until(
-            lambda: any(name.startswith("0-") for name in list_update_files(holder)), 600, "the copy"
+            lambda: any(name.startswith("0-") for name in list_update_files(replica)), 600, "the copy"
         )
         simulation.run_for(10.0)
 
         stop_updates(simulation)
-        del holder.disk.sync_directory
+        del replica.disk.sync_directory
         run_rounds(simulation, 3)
         simulation.run_for(5.0)
 
-        assert list_update_files(holder) == []
+        assert list_update_files(replica) == []

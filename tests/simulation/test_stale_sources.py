@@ -7,7 +7,7 @@ from hubfleet.consensus.state import STATE_PATH
 from hubfleet.runtime.buffers import compute_digest
 from hubfleet.storage.durable import encode_with_checksum
 from simulator import Simulation
-from tests.simulation.test_founding import read_state, start_hosts
+from tests.simulation.test_bootstrap import read_state, start_hosts
 from tests.simulation.test_membership import run_rounds
 from tests.simulation.test_recovery import recover_fleet, wait_for_rounds
 from tests.simulation.test_scenarios import create_config, start_fleet
@@ -126,7 +126,7 @@ def test_moved_minority_and_an_unused_peer_do_not_vote_without_a_quorum():
     with Simulation(create_config(2, 2, 1)) as simulation:
         *founders, late = simulation.hosts
         start_hosts(simulation, founders)
-        simulation.found_fleet(founders[0])
+        simulation.bootstrap_fleet(founders[0])
         simulation.wait_for_round(2, founders)
         for host in founders:
             host.kill()
@@ -152,7 +152,7 @@ def test_recovery_continues_a_moved_fleet_with_a_member_that_has_never_started()
     with Simulation(create_config(2, 2, 1)) as simulation:
         founders = simulation.hosts[:4]
         start_hosts(simulation, founders)
-        simulation.found_fleet(founders[0])
+        simulation.bootstrap_fleet(founders[0])
         simulation.wait_for_round(2, founders)
         for host in founders:
             host.move_store()

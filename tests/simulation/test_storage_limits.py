@@ -14,8 +14,8 @@ def wait_for_inclusion(simulation, update_id):
 
 def test_last_copy_of_an_update_survives_one_failed_read():
     with test_update_durability.run_fleet() as simulation:
-        update_id, owner, holder = find_copies(simulation)
-        holder.wipe_disk()
+        update_id, owner, replica = find_copies(simulation)
+        replica.wipe_disk()
         fault = owner.corrupt_reads(errno.EIO, (store.get_update_path(update_id),))
         simulation.run_until(lambda: fault.error_count, 60, "the failed read")
         owner.repair_reads()

@@ -28,12 +28,12 @@ FULL_MARGIN = 3
 
 @contextmanager
 def run_fleet(peer_count=11, spare_count=0, is_audited=True):
-    """Yield a fleet in which round 1 is on its 5 holders only."""
+    """Yield a fleet in which round 1 is on its 5 replicas only."""
     sites, spares = [1] * peer_count, (0,) * spare_count
     with test_membership.run_fleet(
         *sites, spares=spares, settings=SETTINGS, is_audited=is_audited
     ) as simulation:
-        simulation.run_until(lambda: len(simulation.list_round_holders(1)) == 5, 600, "the archive")
+        simulation.run_until(lambda: len(simulation.list_round_replicas(1)) == 5, 600, "the archive")
         yield simulation
 
 
@@ -46,17 +46,17 @@ def restore_round(simulation, via, round_number=1):
 def measure_margin(simulation, round_number=1):
     via = next(host for host in simulation.hosts if host.is_running)
     return simulation.call_peer(
-        via, lambda peer: peer.components.symbols.survey.measure_margin(round_number)
+        via, lambda peer: peer.components.symbols.counter.measure_margin(round_number)
     ).margin
 
 
 def destroy_largest_minority(simulation, round_number=1):
-    """Wipe the holders of round_number and the other hosts with the most symbols, and return the survivors."""
-    holders = simulation.list_round_holders(round_number)
-    hosts = sorted(simulation.hosts, key=lambda host: (host in holders, count_symbols(host, round_number)))
+    """Wipe the replicas of round_number and the other hosts with the most symbols, and return the survivors."""
+    replicas = simulation.list_round_replicas(round_number)
+    hosts = sorted(simulation.hosts, key=lambda host: (host in replicas, count_symbols(host, round_number)))
     for host in hosts[simulation.quorum_size :]:
         host.wipe_disk()
-    assert not simulation.list_round_holders(round_number)
+    assert not simulation.list_round_replicas(round_number)
     return hosts[: simulation.quorum_size]
 
 
@@ -80,7 +80,7 @@ def assert_round_survives_a_minority(simulation, round_number=1):
 
     assert restore_round(simulation, survivors[0], round_number)
 
-    simulation.run_until(lambda: len(simulation.list_round_holders(round_number)) >= 3, 120, "the repair")
+    simulation.run_until(lambda: len(simulation.list_round_replicas(round_number)) >= 3, 120, "the repair")
     model = simulation.call_peer(survivors[-1], lambda peer: peer.get_model(round_number))
     restored_view = simulation.call_peer(survivors[-1], lambda peer: peer.get_round(round_number))
     assert (hashlib.sha256(model).hexdigest(), restored_view.record_hash) == (
@@ -98,7 +98,7 @@ def test_old_round_survives_the_destruction_of_a_minority(peer_count):
         assert_round_survives_a_minority(simulation)
 
 
-def test_round_with_a_holder_is_not_decoded():
+def test_round_with_a_replica_is_not_decoded():
     with run_fleet() as simulation:
         assert not restore_round(simulation, simulation.hosts[0])
 
@@ -138,7 +138,7 @@ def test_wiped_peers_refresh_their_symbols_before_the_next_minority_is_lost():
                 host.start()
             simulation.run_until(lambda hosts=hosts: all(host.is_intact for host in hosts), 600, "the fences")
             wait_for_symbols(simulation, hosts)
-        simulation.run_until(lambda: len(simulation.list_round_holders(1)) == 5, 600, "the archive")
+        simulation.run_until(lambda: len(simulation.list_round_replicas(1)) == 5, 600, "the archive")
 
         assert measure_margin(simulation) == FULL_MARGIN
         assert_round_survives_a_minority(simulation)
@@ -177,7 +177,7 @@ def test_rounds_of_a_smaller_fleet_get_symbols_once_it_has_11_peers():
         commit_change(simulation, simulation.hosts[0], added_count=2)
 
         wait_for_symbols(simulation, simulation.hosts)
-        simulation.run_until(lambda: len(simulation.list_round_holders(1)) == 5, 600, "the archive")
+        simulation.run_until(lambda: len(simulation.list_round_replicas(1)) == 5, 600, "the archive")
         simulation.run_for(3 * SETTINGS.round_period)
         assert_round_survives_a_minority(simulation)
 
@@ -215,7 +215,7 @@ def test_replacement_waits_for_the_refresh_once_earlier_ones_have_used_up_the_ma
 @pytest.mark.parametrize("damage", ["flipped bit", "other round", "other peer"])
 def test_damaged_symbols_do_not_count_and_are_replaced(damage):
     with run_fleet() as simulation:
-        host, other = simulation.list_other_hosts(simulation.list_round_holders(1))[:2]
+        host, other = simulation.list_other_hosts(simulation.list_round_replicas(1))[:2]
         path, read_file = get_symbol_path(host), host.disk.files.read_durable
         content = read_file(path)
         damaged_contents = {
@@ -297,7 +297,7 @@ def test_copy_stays_until_slow_symbols_are_durable_and_rounds_go_on(monkeypatch)
         monkeypatch.setattr(symbol_store.SymbolStore, "save", lambda *arguments: asyncio.sleep(3600))
         simulation.wait_for_round(first_round + 5, simulation.hosts)
 
-        assert len(simulation.list_round_holders(first_round + 1)) == 11
+        assert len(simulation.list_round_replicas(first_round + 1)) == 11
 
 
 def test_checker_finds_a_copy_that_is_deleted_before_its_symbols(monkeypatch):
@@ -327,7 +327,7 @@ def test_recovery_sets_the_symbols_of_abandoned_rounds_aside():
 
 
 @pytest.mark.parametrize("seed", range(FIRST_SYMBOL_FAULT_SEED, FIRST_SYMBOL_FAULT_SEED + 3))
-def test_seed_with_destroyed_holders_has_no_violation(seed):
-    result = run_seed(seed, (11, 13), fault_names=("destroy_holders", "stop_targets", "prune_rounds"))
+def test_seed_with_destroyed_replicas_has_no_violation(seed):
+    result = run_seed(seed, (11, 13), fault_names=("destroy_replicas", "stop_targets", "prune_rounds"))
 
     assert result.violation is None

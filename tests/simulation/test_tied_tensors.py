@@ -16,17 +16,17 @@ COPY_COUNT = 4
 """The copies of one weight are in different shards of the 3 hubs."""
 
 
-def record_placements(monkeypatch):
-    """Return a dictionary that receives, for each round, the holders of each group of batches in chunk order."""
-    placements, build_request = {}, RoundContent.build_request
+def record_shard_maps(monkeypatch):
+    """Return a dictionary that receives, for each round, the replicas of each group of batches in chunk order."""
+    shard_maps, build_request = {}, RoundContent.build_request
 
     def record_request(content, hub):
         request = build_request(content, hub)
-        placements[request.round] = {tuple(holder for holder, _ in item) for item, _ in request.groups}
+        shard_maps[request.round] = {tuple(replica for replica, _ in item) for item, _ in request.groups}
         return request
 
     monkeypatch.setattr(RoundContent, "build_request", record_request)
-    return placements
+    return shard_maps
 
 
 def test_tied_tensors_stay_equal_with_a_late_batch_and_a_moved_batch(monkeypatch):
@@ -34,7 +34,7 @@ def test_tied_tensors_stay_equal_with_a_late_batch_and_a_moved_batch(monkeypatch
     sites = Site(2, 0.33, 100.0), Site(2, 0.56, 100.0), *[Site(1, 100.0, 100.0)] * 8
     settings = Settings(round_period=0.0, collect_timeout=30.0, hub_count=3)
     config = create_config(sites, settings=settings, coordinates_per_peer=2**16)
-    placements, rng = record_placements(monkeypatch), np.random.default_rng(0)
+    shard_maps, rng = record_shard_maps(monkeypatch), np.random.default_rng(0)
     monkeypatch.setattr(Workload, "_run_trainer", lambda workload, host: asyncio.sleep(0))
     with Simulation(config, 0) as simulation:
         simulation.monitor.checkers.remove(
@@ -61,11 +61,11 @@ def test_tied_tensors_stay_equal_with_a_late_batch_and_a_moved_batch(monkeypatch
         simulation.wait_for_round(3, late)
         model = simulation.call_peer(late[0], lambda peer: peer.get_model(3))
 
-    moved_holders = tuple(
+    moved_replicas = tuple(
         new if old == lost_hub else old for old, new in zip(second_hubs, third_hubs, strict=True)
     )
-    assert placements[3] == {first_hubs, moved_holders, third_hubs}
-    assert len(placements[3]) == 3
+    assert shard_maps[3] == {first_hubs, moved_replicas, third_hubs}
+    assert len(shard_maps[3]) == 3
     (weights,) = decode_file(model).values()
     assert weights.all()
     assert len({copy.tobytes() for copy in np.split(weights, COPY_COUNT)}) == 1

@@ -10,7 +10,7 @@ from hubfleet.ledger.roster import Settings
 from simulator import FleetConfig, Simulation, Site, store
 from simulator.large_fleet import scale_flow_control
 from tests.simulation.fleets import wait_for_updates
-from tests.simulation.test_absent_holders import acknowledge_update
+from tests.simulation.test_absent_replicas import acknowledge_update
 from tests.simulation.test_membership import commit_change
 
 FAST_SITE = Site(3, uplink_mbit=1000.0, downlink_mbit=1000.0)
@@ -39,7 +39,7 @@ def find_update(simulation, owner):
     )
 
 
-def list_holders(hosts, update_id):
+def list_replicas(hosts, update_id):
     return [host for host in hosts if host.disk.files.read_durable(store.get_update_path(update_id))]
 
 
@@ -50,23 +50,23 @@ def test_no_copy_of_an_update_leaves_its_site_without_a_fault():
         acknowledgements = simulation.monitor.exactly_once.acknowledgements
         assert len(acknowledgements) == 3 * len(simulation.hosts)
         for update_id, item in acknowledgements.items():
-            holders = [
+            replicas = [
                 host for host in simulation.hosts if store.get_update_path(update_id) in host.synced_paths
             ]
-            assert {host.site for host in holders} == {simulation.hosts_by_name[item.submission.peer].site}
+            assert {host.site for host in replicas} == {simulation.hosts_by_name[item.submission.peer].site}
 
 
 @pytest.mark.parametrize("is_silent", [False, True])
-def test_lone_holder_makes_one_copy_in_its_site(is_silent):
+def test_lone_replica_makes_one_copy_in_its_site(is_silent):
     with run_fleet() as simulation:
         owner, *others = simulation.hosts
         update_id = find_update(simulation, owner)
         owner.lose_power() if is_silent else owner.kill()
 
-        simulation.run_until(lambda: len(list_holders(others, update_id)) == 2, 30, "the second copy")
+        simulation.run_until(lambda: len(list_replicas(others, update_id)) == 2, 30, "the second copy")
         simulation.run_for(60.0)
 
-        assert list_holders(others, update_id) == others[:2]
+        assert list_replicas(others, update_id) == others[:2]
 
 
 def test_drain_survives_a_restart_and_ends_with_the_next_round():
@@ -105,18 +105,18 @@ def test_slow_site_is_removed_with_all_its_updates_within_a_round_period(site_si
         assert set(update_ids) <= simulation.monitor.exactly_once.included_rounds.keys()
 
 
-def test_leaving_peer_makes_the_second_copy_if_its_holder_reaches_only_it():
+def test_leaving_peer_makes_the_second_copy_if_its_replica_reaches_only_it():
     with run_fleet() as simulation:
         *staying, leaving = simulation.hosts
         update_id = find_update(simulation, leaving)
-        (holder,) = list_holders(staying, update_id)
-        others = simulation.list_other_hosts([leaving, holder])
-        simulation.partition([holder], others)
+        (replica,) = list_replicas(staying, update_id)
+        others = simulation.list_other_hosts([leaving, replica])
+        simulation.partition([replica], others)
         simulation.run_for(30.0)
 
         signed = simulation.operator.sign_change(others[0], removed=[leaving])
         request = simulation.operator.submit(others[0], signed)
-        simulation.run_until(lambda: list_holders(others, update_id), 200, "the second staying copy")
+        simulation.run_until(lambda: list_replicas(others, update_id), 200, "the second staying copy")
 
         assert request.error is None and simulation.history.latest_round == 1
 
@@ -156,9 +156,9 @@ def test_update_with_an_unreadable_copy_is_not_reported_as_lost():
     with run_fleet() as simulation:
         owner, *others = simulation.hosts
         update_id = find_update(simulation, owner)
-        (holder,) = list_holders(others, update_id)
-        holder.wipe_disk()
-        holder.start()
+        (replica,) = list_replicas(others, update_id)
+        replica.wipe_disk()
+        replica.start()
         simulation.partition([owner], others)
         owner.corrupt_reads(errno.EIO, store.VECTOR_PREFIXES)
         simulation.run_for(10.0)
@@ -182,8 +182,8 @@ def test_cut_off_site_replaces_a_damaged_copy(site_size, damaged_index, part):
         update_id = find_update(simulation, site[0])
         path = store.get_update_path(update_id)
         simulation.partition(site, simulation.list_other_hosts(site))
-        damaged = list_holders(site, update_id)[damaged_index]
-        size = damaged.peer.components.vector_store.geometry.vector_size
+        damaged = list_replicas(site, update_id)[damaged_index]
+        size = damaged.peer.components.vector_store.chunk_layout.vector_size
         data = damaged.disk.files.read_durable(path)
         wrong = b"\xff" * size + data[size:] if part == "vector" else data[:size] + bytes(len(data) - size)
         damaged.corrupt_file(path, wrong)
@@ -272,11 +272,11 @@ def test_box_that_returns_while_a_lower_max_staleness_commits_has_its_update_inc
 
 def test_last_copy_of_an_update_survives_damage_to_its_trailer_and_a_restart():
     with run_fleet(2) as simulation:
-        owner, holder = site = simulation.hosts[:2]
+        owner, replica = site = simulation.hosts[:2]
         path = store.get_update_path(update_id := find_update(simulation, owner))
         simulation.partition(site, simulation.list_other_hosts(site))
-        holder.wipe_disk()
-        size = owner.peer.components.vector_store.geometry.vector_size
+        replica.wipe_disk()
+        size = owner.peer.components.vector_store.chunk_layout.vector_size
         data = owner.disk.files.read_durable(path)
         owner.corrupt_file(path, data[:size] + bytes(len(data) - size))
         simulation.run_for(30.0)

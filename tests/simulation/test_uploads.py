@@ -39,11 +39,11 @@ def limit_first_uplink(simulation, copy_seconds):
     return simulation.hosts[0], vector
 
 
-def test_upload_keeps_its_encoding_if_batch_bits_change_before_a_holder_is_lost():
+def test_upload_keeps_its_encoding_if_batch_bits_change_before_a_replica_is_lost():
     with Simulation(create_slow_site_config(collect_timeout=30.0), 0) as simulation:
         simulation.start_all()
         simulation.run_for(25.0)
-        holder, senders = simulation.find_hosts_with_role("hub")[0], simulation.hosts[:2]
+        replica, senders = simulation.find_hosts_with_role("hub")[0], simulation.hosts[:2]
         checker = simulation.monitor.exactly_once
         updated = [replace(host.member, batch_bits=8) for host in senders]
         commit_change(simulation, simulation.hosts[-1], updated=updated)
@@ -51,7 +51,7 @@ def test_upload_keeps_its_encoding_if_batch_bits_change_before_a_holder_is_lost(
         update_ids = {simulation.history.submissions[host.name, 0][0].update_id for host in senders}
         assert update_ids <= checker.acknowledgements.keys() - checker.included_rounds.keys()
 
-        holder.lose_power()
+        replica.lose_power()
 
         simulation.run_until(
             lambda: update_ids <= checker.included_rounds.keys(), 180, "the slow site's updates"
@@ -60,36 +60,38 @@ def test_upload_keeps_its_encoding_if_batch_bits_change_before_a_holder_is_lost(
 
 @pytest.mark.parametrize("seed", range(2))
 @pytest.mark.parametrize("is_restart_noticed", [False, True])
-def test_holder_that_restarts_in_mid_upload_delays_no_update(monkeypatch, is_restart_noticed, seed):
+def test_replica_that_restarts_in_mid_upload_delays_no_update(monkeypatch, is_restart_noticed, seed):
     """The coordinator replaces a hub that answers a heartbeat before its quorum read ends. Any other stays a hub."""
     with Simulation(create_slow_site_config(collect_timeout=180.0), seed) as simulation:
         # The other sites submit after the restart, since a submitted batch is not offered again under its plan.
         simulation.workload.fixed_training_times |= dict.fromkeys(simulation.hosts[2:], 55.0)
         simulation.start_all()
         simulation.run_for(50.0)
-        hubs, holder = simulation.find_hosts_with_role("hub"), find_host_with_role(simulation, "hub")
+        hubs, replica = simulation.find_hosts_with_role("hub"), find_host_with_role(simulation, "hub")
         assert simulation.history.latest_round == 0
 
         with monkeypatch.context() as patches:
             if not is_restart_noticed:
                 patches.setattr(HubAssignment, "find_unusable", lambda *arguments: 0)
-            holder.kill()
-            holder.start()
+            replica.kill()
+            replica.start()
             simulation.run_for(simulation.settings.request_timeout)
 
         view = run_to_round(simulation, 1)
-        assert {hub.name for hub in hubs} - set(view.hubs) <= ({holder.name} if is_restart_noticed else set())
+        assert {hub.name for hub in hubs} - set(view.hubs) <= (
+            {replica.name} if is_restart_noticed else set()
+        )
         assert (len(view.hubs), len(view.updates)) == (len(hubs), len(simulation.hosts))
 
 
-def test_first_copy_of_a_batch_ends_once_another_vector_has_left_its_only_holder(monkeypatch):
+def test_first_copy_of_a_batch_ends_once_another_vector_has_left_its_only_replica(monkeypatch):
     """The relay's further batches wait for that copy."""
     with Simulation(create_config((Site(3, 100.0, 100.0),) * 2), 0) as simulation:
         run_to_round(simulation, 1)
-        sender, holder = simulation.hosts[:2]
-        holder_client = sender.peer.components.replicator._holder_client
+        sender, replica = simulation.hosts[:2]
+        replica_client = sender.peer.components.replicator._replica_client
         monkeypatch.setattr(
-            holder_client, "copy_vector", lambda *arguments: asyncio.sleep(60.0, (holder.id, []))
+            replica_client, "copy_vector", lambda *arguments: asyncio.sleep(60.0, (replica.id, []))
         )
         vector = SimpleNamespace(
             manifest=SimpleNamespace(base_round=1, updates=[SimpleNamespace(id="0-1-00")])
@@ -97,10 +99,10 @@ def test_first_copy_of_a_batch_ends_once_another_vector_has_left_its_only_holder
 
         async def send_batch(peer):
             asyncio.get_running_loop().call_later(
-                1.0, holder_client._routes.suspect, holder.id, TimeoutError(), 0.0
+                1.0, replica_client._routes.suspect, replica.id, TimeoutError(), 0.0
             )
-            return await holder_client.keep_vector(
-                vector, VectorKind.BATCH, [holder.id], lambda holder_id: None
+            return await replica_client.keep_vector(
+                vector, VectorKind.BATCH, [replica.id], lambda replica_id: None
             )
 
         start_time = simulation.now

@@ -24,26 +24,26 @@ def test_hub_of_many_one_peer_sites_stays_within_the_working_space():
         assert archive_space.WORKING_ROUND_COUNT < peak_bytes / len(simulation.initial_model) <= working_count
 
 
-def test_bare_quorum_commits_although_its_updates_exceed_the_space_of_their_holder():
+def test_bare_quorum_commits_although_its_updates_exceed_the_space_of_their_replica():
     config = FleetConfig(
         create_sites(20), PERIODIC, irregular_update_probability=0.0, coordinates_per_peer=1024
     )
     with Simulation(config) as simulation:
         tree = list_site_tree(simulation, "s0", base_round=2)
         quorum = tree[-simulation.roster.quorum_size :]
-        holder = quorum[0]  # Without the peers before it, all others fall back to this one.
-        holder.set_disk_capacity(MIN_FREE_BYTES)  # It then keeps no spare files.
+        replica = quorum[0]  # Without the peers before it, all others fall back to this one.
+        replica.set_disk_capacity(MIN_FREE_BYTES)  # It then keeps no spare files.
         simulation.start_all()
         simulation.wait_for_round(2, simulation.hosts)
 
-        holder.set_disk_capacity(12 * len(simulation.initial_model))
+        replica.set_disk_capacity(12 * len(simulation.initial_model))
         for host in simulation.list_other_hosts(quorum):
             host.kill()
-        vector_store = holder.peer.components.vector_store
+        vector_store = replica.peer.components.vector_store
         simulation.run_until(lambda: vector_store._space_error_time > 0, 30, "a refused vector")
-        simulation.run_until(lambda: holder.ledger.round == 3, 90, "round 3")
+        simulation.run_until(lambda: replica.ledger.round == 3, 90, "round 3")
 
-        view = simulation.call_peer(holder, lambda peer: peer.get_round(3))
+        view = simulation.call_peer(replica, lambda peer: peer.get_round(3))
         assert {update.peer for update in view.updates} == {host.name for host in quorum}
         simulation.finish()
 
@@ -122,11 +122,11 @@ def fill_archive_with_three_copies(simulation):
     run_rounds(simulation, 5)
     set_free_rounds(hosts, full_count)
     simulation.run_for(60.0)
-    assert simulation.list_round_holders(round_number) == hosts[:3]
+    assert simulation.list_round_replicas(round_number) == hosts[:3]
     return round_number
 
 
-def test_dead_holder_of_one_of_three_copies_is_removed_from_a_full_archive():
+def test_dead_replica_of_one_of_three_copies_is_removed_from_a_full_archive():
     with run_fleet(2, 2, 1) as simulation:
         round_number = fill_archive_with_three_copies(simulation)
         dead, *staying = simulation.hosts
@@ -134,7 +134,7 @@ def test_dead_holder_of_one_of_three_copies_is_removed_from_a_full_archive():
 
         commit_change(simulation, staying[0], removed=[dead], abandoned_update_owners=(dead.id,))
 
-        assert len(set(simulation.list_round_holders(round_number)) - {dead}) >= 3
+        assert len(set(simulation.list_round_replicas(round_number)) - {dead}) >= 3
         set_free_rounds(staying, 10**6)
 
 
@@ -145,7 +145,7 @@ def test_full_archive_repairs_a_round_to_three_copies():
 
         simulation.run_for(120.0)
 
-        assert len(set(simulation.list_round_holders(round_number)) - {simulation.hosts[0]}) == 3
+        assert len(set(simulation.list_round_replicas(round_number)) - {simulation.hosts[0]}) == 3
         set_free_rounds(simulation.hosts, 10**6)
 
 

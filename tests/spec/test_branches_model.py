@@ -130,11 +130,11 @@ def test_minority_continues_if_any_peer_counts_as_a_quorum(monkeypatch):
     assert "QUORUM_IS_RUNNING" in search_states(CONFIGURATIONS["absent_peer"][0]).violated_properties
 
 
-def search_second_founding_with_a_lagging_member():
+def search_second_bootstrap_with_a_lagging_member():
     """Peer 3 has missed the enrolment of peers 5 and 6."""
     added = create_peers(SECOND, (3,), 5) + create_peers(SECOND, range(4, 7), 7)
     return search_states(create_peers(FIRST, range(3), 3) + added)
 
 
 def test_properties_hold_with_a_lagging_member():
-    assert not search_second_founding_with_a_lagging_member().violated_properties
+    assert not search_second_bootstrap_with_a_lagging_member().violated_properties

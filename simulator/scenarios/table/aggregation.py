@@ -238,7 +238,7 @@ def _list_hung_disk_scenarios() -> Iterator[Scenario]:
         )
     yield Scenario(
         "hung-disk-of-second-holder",
-        # Every update is submitted before the holder can report its error, 32.5 s after the first.
+        # Every update is submitted before the replica can report its error, 32.5 s after the first.
         create_slow_training_config(create_sites(3, 3, 3), training_time=15.0),
         [
             *start_fleet(1),

@@ -204,7 +204,7 @@ def _list_site_scenarios() -> Iterator[Scenario]:
         steps,
     )
     yield Scenario(
-        "site-repairs-its-archive",  # With five sites, each round has an archive holder in the wiped one.
+        "site-repairs-its-archive",  # With five sites, each round has an archive replica in the wiped one.
         _create_fleet(Site(4, 100.0, 30.0), *[Site(2, 500.0, 500.0)] * 4),
         [
             *start_fleet(1),

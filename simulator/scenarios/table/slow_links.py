@@ -294,7 +294,7 @@ def _list_second_copy_scenarios() -> Iterator[Scenario]:
     config = create_slow_training_config((Site(1, 100.0, 100.0),) * 6, coordinates_per_peer=2**17)
     start = [*start_fleet(1), Sleep(1.0), Mark(), Select(TARGET, (ALL - HUBS)[0])]
     yield Scenario(
-        "sender-uplink-slow",  # One copy takes 50 s, so there is no time to start again with another holder.
+        "sender-uplink-slow",  # One copy takes 50 s, so there is no time to start again with another replica.
         config,
         [
             *start,

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from hubfleet.aggregation.limits import Limits, MeasuredUpdate
-from hubfleet.aggregation.manifest import Manifest, Placement, merge_metrics
+from hubfleet.aggregation.manifest import Manifest, ShardMap, merge_metrics
 from hubfleet.ledger.bitmap import has_bit, make_bitmap
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Adjustment, Rejection, UpdateKey, compute_weight, get_adjustment
@@ -15,13 +15,13 @@ from hubfleet.transport.channel import Message
 
 
 class Submit(Message, frozen=True):
-    """The holders in placement have confirmed their chunks. Answered with the keys that keep it out, if any."""
+    """The shard owners in shard_map have confirmed their chunks. Answered with the keys that keep it out, if any."""
 
     plan_id: int
     manifest: Manifest
-    placement: Placement
+    shard_map: ShardMap
     upload_seconds: float = 0.0
-    """How long the chunks took to reach their holders, since any earlier submission."""
+    """How long the chunks took to reach their shard owners, since any earlier submission."""
 
 
 @dataclass(frozen=True)

@@ -26,7 +26,7 @@ class IsContributing(Message, frozen=True):
     base_round: RoundNumber
 
 
-class SiteWait:
+class BatchBarrier:
     def __init__(
         self, context: PeerContext, current_plan: CurrentPlan, routes: Routes, transfers: Transfers
     ) -> None:

@@ -14,8 +14,8 @@ import msgspec
 from hubfleet.aggregation.admission import BatchAdmission
 from hubfleet.aggregation.limits import MeasuredUpdate
 from hubfleet.aggregation.manifest import Manifest, Norms
-from hubfleet.aggregation.spec import Content, compute_content
-from hubfleet.aggregation.vector_store import Vector, VectorStore
+from hubfleet.aggregation.spec import AggregationSpec, compute_aggregation_spec
+from hubfleet.aggregation.vector_store import VectorStore, WeightedSum
 from hubfleet.context import PeerContext
 from hubfleet.ledger.record import Digest, Update
 from hubfleet.runtime.buffers import Buffer, compute_message_digest
@@ -36,7 +36,7 @@ class RecomputeBatch(Message, frozen=True):
 
 
 class RecomputeRound(Message, frozen=True):
-    """Answered with the digest of the Content of the round after parent_hash."""
+    """Answered with the digest of the AggregationSpec of the round after parent_hash."""
 
     manifest_digests: tuple[Digest, ...]
     parent_hash: Digest
@@ -61,7 +61,7 @@ class CrossChecker:
         context.messenger.serve(RecomputeRound, self._serve_round)
         context.messenger.serve(GetManifests, self._serve_manifests)
 
-    async def check_batch(self, vector: Vector, list_peers: Callable[[], Iterable[int]]) -> bool:
+    async def check_batch(self, vector: WeightedSum, list_peers: Callable[[], Iterable[int]]) -> bool:
         """Return whether the manifest and the shares of vector are correct. See _check_result."""
         if len(vector.terms) == 1:
             return True
@@ -74,13 +74,11 @@ class CrossChecker:
         self,
         request: RecomputeRound,
         inputs: Sequence[Manifest],
-        content: Content,
+        spec: AggregationSpec,
         list_peers: Callable[[], Iterable[int]],
     ) -> bool:
-        """Return whether content is correct. See _check_result."""
-        return await self._check_result(
-            request, inputs, compute_message_digest(content), list_peers, "a round"
-        )
+        """Return whether spec is correct. See _check_result."""
+        return await self._check_result(request, inputs, compute_message_digest(spec), list_peers, "a round")
 
     async def _check_result(
         self,
@@ -160,7 +158,7 @@ class CrossChecker:
                 raise RefusedError("the response to GetManifests is empty")
             known.update(zip(missing, fetched, strict=False))
         manifests = [known[digest] for digest in digests]
-        if not all(item.norms and store.projector.is_well_formed(item.checksum) for item in manifests):
+        if not all(item.norms and store.calculator.is_well_formed(item.checksum) for item in manifests):
             raise RefusedError("a batch has no norms or no valid checksum")
         return manifests
 
@@ -174,15 +172,15 @@ class CrossChecker:
         return compute_message_digest((manifest.digest, shares)), b""
 
     async def _serve_round(self, sender: int, request: RecomputeRound, payload: Buffer) -> Reply:
-        ledger, projector = self._context.ledger, self._vector_store.projector
+        ledger, calculator = self._context.ledger, self._vector_store.calculator
         if request.parent_hash != ledger.record.hash:
             raise RefusedError(f"parent_hash is not that of round {ledger.round}, the latest one here")
-        admission = BatchAdmission(ledger, projector.layout)
+        admission = BatchAdmission(ledger, calculator.layout)
         admission.returned_updates = {item[0].key: MeasuredUpdate(*item) for item in request.returned_updates}
         for manifest in await self._load_manifests(sender, request.manifest_digests):
             admission.add(manifest)
         limits = admission.compute_limits()
         admission.return_mixed_batches(limits)
         return compute_message_digest(
-            compute_content(ledger, projector, admission, limits, request.plan_id)
+            compute_aggregation_spec(ledger, calculator, admission, limits, request.plan_id)
         ), b""

@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 
 from hubfleet.aggregation.manifest import Manifest
-from hubfleet.aggregation.vector_store import Vector, VectorStore
+from hubfleet.aggregation.vector_store import VectorStore, WeightedSum
 from hubfleet.codec.checksum import Checksum
 from hubfleet.codec.quantization import GROUP_LENGTH, MARGIN_BYTES, dequantize, quantize
 from hubfleet.context import PeerContext
@@ -26,28 +26,29 @@ class EightBitEncoder:
     def __init__(self, context: PeerContext, vector_store: VectorStore) -> None:
         self._context = context
         self._vector_store = vector_store
-        self._decisions: WeakKeyDictionary[Vector, bool] = WeakKeyDictionary()
-        self._checksums: WeakKeyDictionary[Vector, Checksum] = WeakKeyDictionary()
+        self._decisions: WeakKeyDictionary[WeightedSum, bool] = WeakKeyDictionary()
+        self._checksums: WeakKeyDictionary[WeightedSum, Checksum] = WeakKeyDictionary()
 
-    def is_eight_bit_batch(self, vector: Vector) -> bool:
+    def is_eight_bit_batch(self, vector: WeightedSum) -> bool:
         """The answer stays when the roster changes, since all chunks of vector need the same encoding."""
         if vector not in self._decisions:
             self._decisions[vector] = self._has_eight_bit_owners(vector.manifest)
         return self._decisions[vector]
 
     def _has_eight_bit_owners(self, manifest: Manifest) -> bool:
-        """Return whether all updates come from one site with batch_bits 8. Every holder gets the same result."""
+        """Return whether all updates come from one site with batch_bits 8. Every replica gets the same result."""
         owners = [self._context.roster.all_by_id.get(update.peer) for update in manifest.updates]
         sites = {owner.site if owner and owner.batch_bits == 8 else None for owner in owners}
         return len(sites) == 1 and None not in sites
 
-    async def read_quantized(self, vector: Vector, blocks: range) -> tuple[Buffer, Buffer]:
+    async def read_quantized(self, vector: WeightedSum, blocks: range) -> tuple[Buffer, Buffer]:
         """Return the encoding of blocks of vector, and what it decodes to. Raises OSError."""
-        geometry, layout = self._vector_store.geometry, self._vector_store.layout
-        margin = -(-MARGIN_BYTES // geometry.block_size)
-        padded = geometry.blocks[max(0, blocks.start - margin) : blocks.stop + margin]
-        data, data_offset = await self._vector_store.read_vector(vector, padded), geometry.get_offset(padded)
-        offset, size = geometry.get_offset(blocks), geometry.get_size(blocks)
+        chunk_layout, layout = self._vector_store.chunk_layout, self._vector_store.layout
+        margin = -(-MARGIN_BYTES // chunk_layout.block_size)
+        padded = chunk_layout.blocks[max(0, blocks.start - margin) : blocks.stop + margin]
+        data = await self._vector_store.read_vector(vector, padded)
+        data_offset = chunk_layout.get_offset(padded)
+        offset, size = chunk_layout.get_offset(blocks), chunk_layout.get_size(blocks)
 
         def encode_blocks() -> tuple[Buffer, Buffer]:
             encoding = quantize(layout, offset, size, data_offset, data)
@@ -62,14 +63,14 @@ class EightBitEncoder:
             self._context.faults.report_own_fault(reason := f"its 8-bit encoding is wrong: {error}")
             raise CorruptionError(reason) from error
 
-    async def build_rounded_manifest(self, vector: Vector) -> Manifest:
+    async def build_rounded_manifest(self, vector: WeightedSum) -> Manifest:
         """Return the manifest of what the encoding of vector decodes to. Raises OSError."""
-        geometry, projector = self._vector_store.geometry, self._vector_store.projector
+        chunk_layout, calculator = self._vector_store.chunk_layout, self._vector_store.calculator
         if vector not in self._checksums:
-            cells = np.zeros((projector.cell_count, 2))
-            for blocks in geometry.split_blocks(geometry.blocks, MAX_REQUEST_BYTES):
+            cells = np.zeros((calculator.cell_count, 2))
+            for blocks in chunk_layout.split_blocks(chunk_layout.blocks, MAX_REQUEST_BYTES):
                 _, rounded = await self.read_quantized(vector, blocks)
-                cells += projector.measure_range(geometry.get_offset(blocks), rounded)
+                cells += calculator.measure_range(chunk_layout.get_offset(blocks), rounded)
             self._checksums[vector] = Checksum.from_cells(cells, level_count=2)
         return msgspec.structs.replace(vector.manifest, checksum=self._checksums[vector])
 
@@ -78,17 +79,18 @@ def is_correctly_rounded(
     layout: Layout, offset: int, rounded: Buffer, data_offset: int, data: Buffer
 ) -> bool:
     """Return whether rounded, a range from offset, can be the 8-bit form of data. See quantize for data."""
-    wide, narrow = layout.split_range(offset, rounded)
-    exact_wide, exact = layout.split_range(offset, memoryview(data)[offset - data_offset :][: len(rounded)])
-    if not np.array_equal(wide, exact_wide):
+    float64_section, float32_section = layout.split_range(offset, rounded)
+    exact_data = memoryview(data)[offset - data_offset :][: len(rounded)]
+    exact_float64, exact = layout.split_range(offset, exact_data)
+    if not np.array_equal(float64_section, exact_float64):
         return False
-    if not len(narrow):
+    if not len(float32_section):
         return True
     # A value's group lies within its own tile of GROUP_LENGTH values and the two adjacent tiles.
     magnitudes = np.abs(layout.split_range(data_offset, data)[1])
     tiles = np.pad(np.maximum.reduceat(magnitudes, np.arange(0, len(magnitudes), GROUP_LENGTH)), 1)
     peaks = np.maximum.reduce([tiles[:-2], tiles[1:-1], tiles[2:]]).repeat(GROUP_LENGTH)
-    start = (max(offset, layout.wide_size) - max(data_offset, layout.wide_size)) // 4
-    limits = MAX_RELATIVE_ERROR * peaks[start : start + len(narrow)] + np.finfo(np.float32).smallest_normal
+    start = (max(offset, layout.float64_size) - max(data_offset, layout.float64_size)) // 4
+    limits = MAX_RELATIVE_ERROR * peaks[start : start + len(exact)] + np.finfo(np.float32).smallest_normal
     with np.errstate(all="ignore"):
-        return bool((np.abs(narrow - exact) <= limits).all())
+        return bool((np.abs(float32_section - exact) <= limits).all())

@@ -36,8 +36,8 @@ Norms: TypeAlias = Annotated[tuple[_Norm, ...], msgspec.Meta(min_length=1)]
 Metric: TypeAlias = float | tuple[float, int]
 """A value measured on the samples of its update, or a value and its own sample count."""
 Metrics: TypeAlias = Mapping[str, Metric]
-Placement: TypeAlias = tuple[tuple[PeerId, Annotated[int, msgspec.Meta(ge=1)]], ...]
-"""Where the chunks of a batch are: each holder with its number of consecutive chunks."""
+ShardMap: TypeAlias = tuple[tuple[PeerId, Annotated[int, msgspec.Meta(ge=1)]], ...]
+"""Where the chunks of a batch are: each shard owner with its number of consecutive chunks."""
 
 
 class Manifest(msgspec.Struct, frozen=True, array_like=True, dict=True):
@@ -98,7 +98,7 @@ class Manifest(msgspec.Struct, frozen=True, array_like=True, dict=True):
 
     @cached_property
     def digest(self) -> bytes:
-        """Covers every field but signatures. Two holders of one id can have measured slightly different norms."""
+        """Covers every field but signatures. Two shard owners of one id can have measured slightly different norms."""
         return compute_message_digest(msgspec.structs.replace(self, signatures=()))
 
     @cached_property
@@ -174,23 +174,23 @@ def compute_update_digest(block_digests: Sequence[bytes], sample_count: int) -> 
     return compute_digest(b"".join(block_digests) + sample_count.to_bytes(8, "little"))
 
 
-def encode_placement(holders: Sequence[int]) -> Placement:
-    """holders has one peer for each chunk."""
-    return tuple((holder, len(list(run))) for holder, run in groupby(holders))
+def encode_shard_map(shard_owners: Sequence[int]) -> ShardMap:
+    """shard_owners has one peer for each chunk."""
+    return tuple((shard_owner, len(list(run))) for shard_owner, run in groupby(shard_owners))
 
 
-def list_placed_chunks(placement: Placement, chunks: range) -> list[tuple[int, range]]:
-    """Split chunks by holder."""
+def list_placed_chunks(shard_map: ShardMap, chunks: range) -> list[tuple[int, range]]:
+    """Split chunks by shard owner."""
     runs, start = [], 0
-    for holder, count in placement:
+    for shard_owner, count in shard_map:
         if overlap := range(max(start, chunks.start), min(start + count, chunks.stop)):
-            runs.append((holder, overlap))
+            runs.append((shard_owner, overlap))
         start += count
     return runs
 
 
 @dataclass(frozen=True)
-class Geometry:
+class ChunkLayout:
     """A chunk is the unit of checksums, sums, shards and progress. It consists of blocks, the unit of hashing
     and the smallest payload on a slow link. The block size is part of the update id.
     """
@@ -236,8 +236,8 @@ class Geometry:
             raise RefusedError(f"{count} chunks from index {first} do not fit the vector")
         return range(first, first + count)
 
-    def is_valid_placement(self, placement: Placement) -> bool:
-        return sum(count for _, count in placement) == len(self.chunks)
+    def is_valid_shard_map(self, shard_map: ShardMap) -> bool:
+        return sum(count for _, count in shard_map) == len(self.chunks)
 
     def pop_chunks(self, missing: list[int], max_bytes: int) -> range:
         """Remove and return the first consecutive chunks of missing: as many as fit max_bytes, or one."""

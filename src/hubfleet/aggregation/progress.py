@@ -1,4 +1,4 @@
-"""Lets a sender leave a holder that confirms a vector and does nothing with it. No cause is diagnosed."""
+"""Lets a sender leave a replica that confirms a vector and does nothing with it. No cause is diagnosed."""
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
@@ -12,14 +12,14 @@ from hubfleet.runtime.tasks import get_time
 MAX_HELD_ROUND_COUNT = 2
 CONGESTED_LAN_SECONDS = 0.5
 MAX_PLAN_AGE_HEARTBEATS = 1.5
-STALL_TIMEOUT_FACTOR = 2  # In failure timeouts. By then, the holder has left its own failed hub or relay.
+STALL_TIMEOUT_FACTOR = 2  # In failure timeouts. By then, the replica has left its own failed hub or relay.
 
 
 class RelayProgress:
     """For each base round, a count that grows while this peer moves the vectors that it holds towards a hub."""
 
     def __init__(self, context: PeerContext, vector_store: VectorStore) -> None:
-        self.holder_counts: defaultdict[int, Counter[int]] = defaultdict(Counter)
+        self.replica_counts: defaultdict[int, Counter[int]] = defaultdict(Counter)
         """For each base round, the count in the latest reply of each peer."""
         self._vector_store = vector_store
         self._counts: Counter[int] = Counter()
@@ -28,9 +28,9 @@ class RelayProgress:
 
     def _forget_unheld_rounds(self) -> None:
         held_rounds = {entry.manifest.base_round for entry in self._vector_store.entries.values()}
-        for base_round in {*self._counts, *self.holder_counts} - held_rounds:
+        for base_round in {*self._counts, *self.replica_counts} - held_rounds:
             self._counts.pop(base_round, None)
-            self.holder_counts.pop(base_round, None)
+            self.replica_counts.pop(base_round, None)
 
     def note_progress(self, base_round: int) -> None:
         self._counts[base_round] += 1
@@ -51,7 +51,7 @@ class RelayProgress:
 
 
 class StallMonitor:
-    """Follows the RelayProgress count of one holder of one vector."""
+    """Follows the RelayProgress count of one replica of one vector."""
 
     def __init__(self, context: PeerContext, current_plan: CurrentPlan) -> None:
         self._context = context
@@ -63,11 +63,11 @@ class StallMonitor:
         self._may_restart_timeout = True
 
     def check_progress(self, count: int) -> bool:
-        """Call once per heartbeat. Return whether count has changed, or raise TimeoutError if the holder stalls.
+        """Call once per heartbeat. Return whether count has changed, or raise TimeoutError if the replica stalls.
 
         The timeout runs while a plan collects updates, once the vector has missed a commit.
-        It stops while no heartbeat confirms the plan: the site's link may be down, which stalls every holder.
-        A long outage restarts it, but only once for each count, or repeated outages would keep a stalled holder.
+        It stops while no heartbeat confirms the plan: the site's link may be down, which stalls every replica.
+        A long outage restarts it, but only once for each count, or repeated outages would keep a stalled replica.
         """
         context, current_plan, ledger = self._context, self._current_plan, self._context.ledger
         if count != self._count:
@@ -76,7 +76,7 @@ class StallMonitor:
             return True
         plan_age = get_time() - current_plan.publish_time
         is_outage = plan_age > context.settings.progress_window  # Longer than a failover.
-        if is_outage and self._stalled_seconds and self._may_restart_timeout:  # The holder must dial again.
+        if is_outage and self._stalled_seconds and self._may_restart_timeout:  # The replica must dial again.
             self._stalled_seconds, self._may_restart_timeout = 0.0, False
         is_collecting = current_plan.plan and plan_age < MAX_PLAN_AGE_HEARTBEATS * context.heartbeat_interval
         if is_collecting and ledger.round > self._progress_round:
@@ -85,15 +85,15 @@ class StallMonitor:
             raise TimeoutError(f"the holder has made no progress for {self._stalled_seconds:.0f} s")
         return False
 
-    def check_rounds(self, holder: int, offer_seconds: float) -> None:
-        """Raise TimeoutError if holder makes progress, but too slowly. offer_seconds is its latest response time."""
+    def check_rounds(self, replica: int, offer_seconds: float) -> None:
+        """Raise TimeoutError if replica makes progress, but too slowly. offer_seconds is its latest response time."""
         context, ledger = self._context, self._context.ledger
         is_late = (
             ledger.round - self._start_round >= MAX_HELD_ROUND_COUNT
             and get_time() - self._start_time > context.settings.progress_window
         )
         # Another relay shares the site's uplink, so it helps only if this one's own port is congested.
-        can_bypass = not context.is_in_site(holder) or offer_seconds > CONGESTED_LAN_SECONDS
-        # A round without any update says nothing about this holder.
+        can_bypass = not context.is_in_site(replica) or offer_seconds > CONGESTED_LAN_SECONDS
+        # A round without any update says nothing about this replica.
         if is_late and ledger.record.body.batches and can_bypass:
             raise TimeoutError(f"the vector is still unsettled in round {ledger.round}")

@@ -1,6 +1,6 @@
 """A hub computes its shard of a round's delta, from the chunks of the batches wherever they are held.
 
-Batches with the same placement form a group, which each holder sums for its chunks, and the hub adds up the
+Batches with the same shard map form a group, which each shard owner sums for its chunks, and the hub adds up the
 groups. Every chunk is summed in the same groups and order, so tied tensors stay equal. Without faults or late
 batches there is one group, and each hub holds all of its shard. With several, each partial result is a mean, so that
 equal values pass through every level unchanged.
@@ -15,7 +15,7 @@ from typing import Annotated, TypeAlias
 
 import msgspec
 
-from hubfleet.aggregation.manifest import Placement, list_placed_chunks
+from hubfleet.aggregation.manifest import ShardMap, list_placed_chunks
 from hubfleet.aggregation.vector_store import VectorKind, VectorStore, WrongSumError
 from hubfleet.codec.checksum import Checksum, combine_checksums
 from hubfleet.context import PeerContext
@@ -37,7 +37,7 @@ Terms: TypeAlias = Annotated[tuple[tuple[tuple[float, float], bytes], ...], msgs
 """For each batch, its coefficients for the parameters and for the statistics, and its id."""
 
 
-class Members(Message, frozen=True):
+class RoundInputs(Message, frozen=True):
     """The fields of the record that follow from the close of a round. With them, a successor can finish the round."""
 
     plan_id: int
@@ -56,20 +56,20 @@ class ReduceShard(Message, frozen=True):
     round: RoundNumber
     first_chunk: int
     chunk_count: int
-    groups: Annotated[tuple[tuple[Placement, Terms], ...], msgspec.Meta(min_length=1)]
+    groups: Annotated[tuple[tuple[ShardMap, Terms], ...], msgspec.Meta(min_length=1)]
     checksum: Checksum
     """Of the whole delta."""
-    members: Members
+    round_inputs: RoundInputs
 
 
 class Shard(Message, frozen=True):
     chunk_digests: tuple[Digest, ...] = ()
-    failed_holder: PeerId | None = None
+    failed_shard_owner: PeerId | None = None
     """The peer whose partial sum is missing, in which case there are no chunk_digests."""
 
 
-class GetMembers(Message, frozen=True):
-    """Answered with the Members of plan_id, or None. Any answer also shows that the peer is alive."""
+class ReadInputs(Message, frozen=True):
+    """Answered with the RoundInputs of plan_id, or None. Any answer also shows that the peer is alive."""
 
     plan_id: int
 
@@ -82,7 +82,7 @@ class SumChunks(Message, frozen=True):
     chunk_count: int
 
 
-class _HolderError(Exception):
+class _ShardOwnerError(Exception):
     """The argument is the peer that has not provided its partial sum."""
 
 
@@ -111,7 +111,7 @@ class ShardReducer:
         self._publish_shard = publish_shard
         context.ledger_changed.subscribe(self._on_ledger_changed)
         context.messenger.serve(ReduceShard, self._serve_shard)
-        context.messenger.serve(GetMembers, self._serve_members)
+        context.messenger.serve(ReadInputs, self._serve_inputs)
         context.messenger.serve(SumChunks, self._serve_sum)
 
     def _on_ledger_changed(self) -> None:
@@ -121,21 +121,21 @@ class ShardReducer:
             self._job[1].cancel()
             self._job = None
 
-    async def _serve_members(self, sender: int, request: GetMembers, payload: Buffer) -> Reply:
+    async def _serve_inputs(self, sender: int, request: ReadInputs, payload: Buffer) -> Reply:
         known = self._requests.get(request.plan_id)
-        return known.members if known else None, b""
+        return known.round_inputs if known else None, b""
 
     async def _serve_shard(self, sender: int, request: ReduceShard, payload: Buffer) -> Reply:
         """A repeated request joins the computation in progress, and any other replaces it."""
-        geometry = self._vector_store.geometry
-        shard = geometry.get_chunks(request.first_chunk, request.chunk_count)
-        is_placed = all(geometry.is_valid_placement(placement) for placement, _ in request.groups)
-        if not is_placed or not self._vector_store.projector.is_well_formed(request.checksum):
+        chunk_layout = self._vector_store.chunk_layout
+        shard = chunk_layout.get_chunks(request.first_chunk, request.chunk_count)
+        is_placed = all(chunk_layout.is_valid_shard_map(shard_map) for shard_map, _ in request.groups)
+        if not is_placed or not self._vector_store.calculator.is_well_formed(request.checksum):
             raise RefusedError("the checksum or a placement does not fit the vector")
         if self._job is None or self._job[0] != request:
             if self._job:
                 self._job[1].cancel()
-            self._requests[request.members.plan_id] = request
+            self._requests[request.round_inputs.plan_id] = request
             self._job = request, self._context.tasks.spawn(self._reduce_shard(request, shard))
         await asyncio.wait([task := self._job[1]])
         if task.cancelled():
@@ -143,25 +143,25 @@ class ShardReducer:
         return task.result(), b""
 
     async def _reduce_shard(self, request: ReduceShard, shard: range) -> Shard:
-        store, geometry, groups = self._vector_store, self._vector_store.geometry, request.groups
-        offset = geometry.get_offset(geometry.get_blocks(shard))
-        data = allocate_buffer(geometry.get_size(geometry.get_blocks(shard)))
+        store, chunk_layout, groups = self._vector_store, self._vector_store.chunk_layout, request.groups
+        offset = chunk_layout.get_offset(chunk_layout.get_blocks(shard))
+        data = allocate_buffer(chunk_layout.get_size(chunk_layout.get_blocks(shard)))
         missing, digests = list(shard), [b""] * len(shard)
 
         weights = []
         if len(groups) > 1:
             normalized = []
-            for placement, terms in groups:
+            for shard_map, terms in groups:
                 weight, shares = _normalize_weights([pair for pair, _ in terms])
                 weights.append(weight)
-                normalized.append((placement, tuple(zip(shares, (item for _, item in terms), strict=True))))
+                normalized.append((shard_map, tuple(zip(shares, (item for _, item in terms), strict=True))))
             groups = tuple(normalized)
 
         def store_total(chunks: range, start: int, sums: Sequence[tuple[Coefficient, Buffer]]) -> None:
             total = store.add_terms(start, sums, request.checksum, is_single=not weights)
             first = chunks.start - shard.start
             data[start - offset : start - offset + len(total)] = total
-            digests[first : first + len(chunks)] = compute_block_digests(total, geometry.chunk_size)
+            digests[first : first + len(chunks)] = compute_block_digests(total, chunk_layout.chunk_size)
 
         async def sum_groups(selected: slice, chunks: range, start: int) -> tuple[Coefficient, Buffer]:
             sums = await run_concurrently(self._sum_group(*group, chunks) for group in groups[selected])
@@ -175,8 +175,8 @@ class ShardReducer:
 
         async def reduce_chunks() -> None:
             while missing:
-                chunks = geometry.pop_chunks(missing, MAX_REQUEST_BYTES)
-                start = geometry.get_offset(geometry.get_blocks(chunks))
+                chunks = chunk_layout.pop_chunks(missing, MAX_REQUEST_BYTES)
+                start = chunk_layout.get_offset(chunk_layout.get_blocks(chunks))
                 subtotals = [
                     await sum_groups(slice(index, index + MAX_CONCURRENT_GROUP_COUNT), chunks, start)
                     for index in range(0, len(groups), MAX_CONCURRENT_GROUP_COUNT)
@@ -185,8 +185,8 @@ class ShardReducer:
 
         try:
             await run_concurrently(reduce_chunks() for _ in range(WORKER_COUNT))
-        except _HolderError as error:
-            return Shard(failed_holder=error.args[0])
+        except _ShardOwnerError as error:
+            return Shard(failed_shard_owner=error.args[0])
         except WrongSumError as error:
             self._context.faults.report_own_fault(error)
             return Shard()
@@ -195,37 +195,37 @@ class ShardReducer:
         self._publish_shard(request.round, offset, data)
         return Shard(tuple(digests))
 
-    async def _sum_group(self, placement: Placement, terms: Terms, chunks: range) -> Buffer:
-        geometry, parts = self._vector_store.geometry, []
-        for holder, held in list_placed_chunks(placement, chunks):
+    async def _sum_group(self, shard_map: ShardMap, terms: Terms, chunks: range) -> Buffer:
+        chunk_layout, parts = self._vector_store.chunk_layout, []
+        for shard_owner, held in list_placed_chunks(shard_map, chunks):
             request, size = (
                 SumChunks(terms, held.start, len(held)),
-                geometry.get_size(geometry.get_blocks(held)),
+                chunk_layout.get_size(chunk_layout.get_blocks(held)),
             )
             try:
-                part = await self._fetch_sum(holder, request, size)
+                part = await self._fetch_sum(shard_owner, request, size)
             except OSError as error:
-                raise _HolderError(holder) from error
+                raise _ShardOwnerError(shard_owner) from error
             if len(part) != size:
-                raise _HolderError(holder)
+                raise _ShardOwnerError(shard_owner)
             parts.append(part)
         return parts[0] if len(parts) == 1 else b"".join(parts)
 
-    async def _fetch_sum(self, holder: int, request: SumChunks, size: int) -> Buffer:
+    async def _fetch_sum(self, shard_owner: int, request: SumChunks, size: int) -> Buffer:
         """Either end may cause a timeout, so the coordinator's progress rule decides what follows."""
         context = self._context
-        if holder == context.peer_id:
-            return (await self._serve_sum(holder, request, b""))[1]
+        if shard_owner == context.peer_id:
+            return (await self._serve_sum(shard_owner, request, b""))[1]
         while True:
             with contextlib.suppress(TimeoutError):
                 return await context.transfer_engine.fetch_payload(
-                    holder, request, size, Priority.ROUND, may_forward=True
+                    shard_owner, request, size, Priority.ROUND, may_forward=True
                 )
 
     async def _serve_sum(self, sender: int, request: SumChunks, payload: Buffer) -> Reply:
-        vector_store, geometry = self._vector_store, self._vector_store.geometry
-        chunks = geometry.get_chunks(request.first_chunk, request.chunk_count)
-        if geometry.get_size(blocks := geometry.get_blocks(chunks)) > MAX_REQUEST_BYTES:
+        vector_store, chunk_layout = self._vector_store, self._vector_store.chunk_layout
+        chunks = chunk_layout.get_chunks(request.first_chunk, request.chunk_count)
+        if chunk_layout.get_size(blocks := chunk_layout.get_blocks(chunks)) > MAX_REQUEST_BYTES:
             raise RefusedError(f"{len(chunks)} chunks exceed the limit of {MAX_REQUEST_BYTES} bytes")
         terms = []
         for coefficients, manifest_id in request.terms:
@@ -233,7 +233,7 @@ class ShardReducer:
             if entry is None or not entry.verified_chunks.issuperset(chunks):
                 raise RefusedError("a chunk to sum is not here")
             terms.append((coefficients, entry))
-        expand = vector_store.projector.expand_coefficient
+        expand = vector_store.calculator.expand_coefficient
         checksum = combine_checksums(
             [(expand(*pair), entry.manifest.get_checksum()) for pair, entry in terms]
         )

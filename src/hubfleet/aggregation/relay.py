@@ -14,15 +14,15 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import TypeAlias
 
-from hubfleet.aggregation.batch_barrier import SiteWait
+from hubfleet.aggregation.batch_barrier import BatchBarrier
 from hubfleet.aggregation.batching import group_inputs
 from hubfleet.aggregation.cross_check import CrossChecker
 from hubfleet.aggregation.manifest import Manifest
-from hubfleet.aggregation.replica_client import HolderClient
+from hubfleet.aggregation.replica_client import ReplicaClient
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.aggregation.upload import Upload
-from hubfleet.aggregation.vector_store import Entry, Vector, VectorKind, VectorStore, WrongSumError
+from hubfleet.aggregation.vector_store import Entry, VectorKind, VectorStore, WeightedSum, WrongSumError
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.record import UpdateKey
@@ -53,8 +53,8 @@ class Relay:
         routes: Routes,
         vector_store: VectorStore,
         transfers: Transfers,
-        holder_client: HolderClient,
-        site_wait: SiteWait,
+        replica_client: ReplicaClient,
+        batch_barrier: BatchBarrier,
         cross_checker: CrossChecker,
     ) -> None:
         self._context = context
@@ -62,8 +62,8 @@ class Relay:
         self._routes = routes
         self._vector_store = vector_store
         self._transfers = transfers
-        self._holder_client = holder_client
-        self._site_wait = site_wait
+        self._replica_client = replica_client
+        self._batch_barrier = batch_barrier
         self._cross_checker = cross_checker
         self._progress = transfers.progress
         self._admitted: dict[UpdateKey, Entry] = {}
@@ -162,7 +162,7 @@ class Relay:
         return entry.kind == VectorKind.UPDATE and entry.manifest.updates[0].peer == self._context.peer_id
 
     def _admit_inputs(self) -> None:
-        """An own update is relayed by its second holder."""
+        """An own update is relayed by its second replica."""
         for entry in self._vector_store.list_complete(VectorKind.UPDATE, VectorKind.BATCH):
             manifest = entry.manifest
             # A copy from store version 1 has no signature, and waits for its owner's offer.
@@ -190,7 +190,9 @@ class Relay:
             self._context.messenger.prepare_calls(plan.hubs)
         if group[1]:
             with self._progress.count_as_progress(group[0]):
-                await self._site_wait.wait_for_senders(group[0], is_root, has_arrived, self._admitted_changed)
+                await self._batch_barrier.wait_for_senders(
+                    group[0], is_root, has_arrived, self._admitted_changed
+                )
         if is_root:
             await self._wait_for_arriving_inputs(group)
         # One batch of a group travels at a time, so that late updates share the next one.
@@ -217,8 +219,8 @@ class Relay:
                 return False
             if not self._admitted.keys().isdisjoint(entry.manifest.keys) or not self._is_valid(entry):
                 return False
-            if self._is_own_update(entry):  # It returns from its second holder.
-                return self._site_wait.is_contributing(group[0])
+            if self._is_own_update(entry):  # It returns from its second replica.
+                return self._batch_barrier.is_contributing(group[0])
             return not entry.is_complete and get_time() - entry.used_time < context.heartbeat_interval
 
         while get_time() < deadline and any(map(is_arriving, self._vector_store.entries.values())):
@@ -239,7 +241,7 @@ class Relay:
                 output.is_delivered = True
                 self._changed.notify()
 
-        vector = Vector.from_entries(output.inputs)
+        vector = WeightedSum.from_entries(output.inputs)
         try:
             if not await self._cross_checker.check_batch(vector, lambda: self._list_checking_peers(output)):
                 raise WrongSumError("other peers compute another manifest from its inputs")
@@ -258,12 +260,12 @@ class Relay:
 
     def _list_checking_peers(self, output: _Output) -> list[int]:
         """The senders are near and already connected. A hub is next, since a site's peers fail together."""
-        senders = [entry.other_holder for entry in output.inputs if entry.other_holder is not None]
+        senders = [entry.other_replica for entry in output.inputs if entry.other_replica is not None]
         plan = self._current_plan.plan
         return [*senders[:2], *(plan.hubs if plan else ()), *senders, *self._context.site_peer_ids]
 
     async def _send(
-        self, vector: Vector, output: _Output, is_root: bool, on_delivered: Callable[[], None]
+        self, vector: WeightedSum, output: _Output, is_root: bool, on_delivered: Callable[[], None]
     ) -> list[UpdateKey]:
         group = output.group
         if is_root and output.after:
@@ -276,8 +278,8 @@ class Relay:
             return await Upload(self._context, self._current_plan, self._transfers, vector).run(on_delivered)
         # When nobody is left upstream, this peer is the root, and waits for the whole site instead.
         while upstream := self._routes.get_tree(group[0]).list_upstream(self._routes.get_skipped()):
-            if conflicts := await self._holder_client.keep_vector(
-                vector, VectorKind.BATCH, upstream, lambda holder: on_delivered()
+            if conflicts := await self._replica_client.keep_vector(
+                vector, VectorKind.BATCH, upstream, lambda replica: on_delivered()
             ):
                 return conflicts
         return []

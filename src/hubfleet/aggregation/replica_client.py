@@ -8,7 +8,7 @@ from typing import NoReturn
 from hubfleet.aggregation.progress import StallMonitor
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.transfer import Transfers
-from hubfleet.aggregation.vector_store import Entry, Vector, VectorKind
+from hubfleet.aggregation.vector_store import Entry, VectorKind, WeightedSum
 from hubfleet.context import PeerContext
 from hubfleet.ledger.record import UpdateKey
 from hubfleet.ledger.roster import PeerId
@@ -29,13 +29,13 @@ class ReplicaState(Message, frozen=True):
     is_open: bool
     """The update can still be included, according to the ledger of the answering peer."""
     has_copy: bool = False
-    other_holder: PeerId | None = None
+    other_replica: PeerId | None = None
     """The peer that the answering peer last knew to have another copy."""
     has_data: bool = False
     """Without has_copy: the answering peer has an unreadable or partial copy, or a sum that contains the update."""
 
 
-class HolderClient:
+class ReplicaClient:
     def __init__(
         self, context: PeerContext, current_plan: CurrentPlan, routes: Routes, transfers: Transfers
     ) -> None:
@@ -46,84 +46,84 @@ class HolderClient:
 
     async def keep_vector(
         self,
-        vector: Vector,
+        vector: WeightedSum,
         kind: VectorKind,
-        holders: Sequence[int],
+        replicas: Sequence[int],
         on_delivered: Callable[[int], None],
         may_forward: bool = False,
     ) -> list[UpdateKey]:
-        """Copy vector to the first of holders, and repeat the offer every heartbeat. on_delivered receives the holder.
+        """Copy vector to the first of replicas, and repeat the offer every heartbeat. on_delivered receives its id.
 
-        Return the keys that the holder declines, or none if it fails or stalls.
+        Return the keys that the replica declines, or none if it fails or stalls.
         """
         context, base_round, progress = self._context, vector.manifest.base_round, self._transfers.progress
-        holder, backups, monitor = holders[0], holders[1:], None
+        replica, backups, monitor = replicas[0], replicas[1:], None
         while True:
             start_time = get_time()
-            if kind == VectorKind.BATCH and self._routes.has_timed_out(holder):
-                return []  # Another vector of this peer has left holder, which is as slow for this one.
+            if kind == VectorKind.BATCH and self._routes.has_timed_out(replica):
+                return []  # Another vector of this peer has left replica, which is as slow for this one.
             try:
-                copy = self.copy_vector(vector, kind, [holder, *backups], may_forward)
+                copy = self.copy_vector(vector, kind, [replica, *backups], may_forward)
                 if monitor:
-                    copy = run_until_first(copy, self._check_rounds(monitor, holder))
+                    copy = run_until_first(copy, self._check_rounds(monitor, replica))
                 elif kind == VectorKind.BATCH and not backups:
-                    copy = run_until_first(copy, self._check_timeouts(holder))
-                holder, conflicts = await copy
+                    copy = run_until_first(copy, self._check_timeouts(replica))
+                replica, conflicts = await copy
                 if conflicts:
                     return conflicts
                 if monitor:
-                    monitor.check_rounds(holder, get_time() - start_time)
+                    monitor.check_rounds(replica, get_time() - start_time)
                 backups, monitor = (), monitor or StallMonitor(context, self._current_plan)
                 if (
-                    monitor.check_progress(progress.holder_counts[base_round][holder])
+                    monitor.check_progress(progress.replica_counts[base_round][replica])
                     and kind == VectorKind.BATCH
                 ):
                     progress.note_progress(base_round)
             except OSError as error:
                 logger.debug(
-                    "peer %d does not hold update %s: %s", holder, vector.manifest.updates[0].id, error
+                    "peer %d does not hold update %s: %s", replica, vector.manifest.updates[0].id, error
                 )
-                self._routes.suspect(holder, error, start_time)
+                self._routes.suspect(replica, error, start_time)
                 return []
-            on_delivered(holder)
+            on_delivered(replica)
             await asyncio.sleep(context.heartbeat_interval)
 
-    async def _check_rounds(self, monitor: StallMonitor, holder: int) -> NoReturn:
-        """Run beside a repeated offer, which a congested holder can delay for many rounds."""
+    async def _check_rounds(self, monitor: StallMonitor, replica: int) -> NoReturn:
+        """Run beside a repeated offer, which a congested replica can delay for many rounds."""
         start_time = get_time()
         while True:
             await asyncio.sleep(self._context.heartbeat_interval)
-            monitor.check_rounds(holder, get_time() - start_time)
+            monitor.check_rounds(replica, get_time() - start_time)
 
-    async def _check_timeouts(self, holder: int) -> NoReturn:
+    async def _check_timeouts(self, replica: int) -> NoReturn:
         """Run beside the first copy of a batch that has no backup. A relay's further batches wait for that copy."""
-        while not self._routes.has_timed_out(holder):
+        while not self._routes.has_timed_out(replica):
             await asyncio.sleep(self._context.heartbeat_interval)
         raise TimeoutError("another vector of this peer has left the holder")
 
     async def copy_vector(
-        self, vector: Vector, kind: VectorKind, holders: Sequence[int], may_forward: bool = False
+        self, vector: WeightedSum, kind: VectorKind, replicas: Sequence[int], may_forward: bool = False
     ) -> tuple[int, list[UpdateKey]]:
-        """Return the holder that has vector, or that declines the returned keys. Raises the OSError of the first.
+        """Return the replica that has vector, or that declines the returned keys. Raises the OSError of the first.
 
-        If the first of holders is slow, a copy to the next starts beside it. That shows whose link is slow.
-        may_forward lets the copy to a single holder pass through other peers.
+        If the first of replicas is slow, a copy to the next starts beside it. That shows whose link is slow.
+        may_forward lets the copy to a single replica pass through other peers.
         """
         context, transfers = self._context, self._transfers
-        holder, *others = dict.fromkeys(holders)
-        progress, link = self._create_progress(), context.transfer_engine.get_uplink(holder)
+        replica, *others = dict.fromkeys(replicas)
+        progress, link = self._create_progress(), context.transfer_engine.get_uplink(replica)
         if not others:
-            return holder, await transfers.push_vector(vector, holder, kind, progress, link, may_forward)
-        expected_seconds = transfers.get_stated_seconds(holder)
+            return replica, await transfers.push_vector(vector, replica, kind, progress, link, may_forward)
+        expected_seconds = transfers.get_stated_seconds(replica)
 
         async def copy_to_first() -> tuple[int, list[UpdateKey]] | None:
-            return holder, await transfers.push_vector(vector, holder, kind, progress, link)
+            return replica, await transfers.push_vector(vector, replica, kind, progress, link)
 
         def needs_backup() -> bool:
-            """Behind this peer's older vectors, any holder is slower than a backup that bypasses their queue."""
+            """Behind this peer's older vectors, any replica is slower than a backup that bypasses their queue."""
             return progress.needs_backup(get_time(), expected_seconds, 2 * expected_seconds) and (
-                context.is_in_site(holder)
-                or transfers.uplink_probe.has_spare_capacity([holder])
+                context.is_in_site(replica)
+                or transfers.uplink_probe.has_spare_capacity([replica])
                 or not transfers.upload_count
             )
 
@@ -131,8 +131,9 @@ class HolderClient:
             """Return None once the backup is projected to finish first."""
             while not needs_backup():
                 await asyncio.sleep(context.heartbeat_interval / 4)
-            # The requests to holder fill the window of link.
-            backup, backup_link = self._create_progress(), Pacer(model_size=transfers.geometry.vector_size)
+            # The requests to replica fill the window of link.
+            backup = self._create_progress()
+            backup_link = Pacer(model_size=transfers.chunk_layout.vector_size)
             try:
                 async with asyncio.timeout(context.settings.request_timeout):
                     return others[0], await transfers.push_vector(
@@ -147,14 +148,14 @@ class HolderClient:
             except OSError as error:
                 logger.debug("peer %d is no backup: %s", others[0], error)
             while True:  # The first copy goes on alone. The probes show whether this peer is fit for a hub.
-                if not context.is_in_site(holder):
-                    transfers.uplink_probe.has_spare_capacity([holder])
+                if not context.is_in_site(replica):
+                    transfers.uplink_probe.has_spare_capacity([replica])
                 await asyncio.sleep(context.heartbeat_interval)
 
         start_time = get_time()
         result = await run_until_first(copy_to_first(), copy_to_backup())
-        if result is None or result[0] != holder:
-            self._routes.suspect(holder, TimeoutError(), start_time)
+        if result is None or result[0] != replica:
+            self._routes.suspect(replica, TimeoutError(), start_time)
         return result or await self.copy_vector(vector, kind, others)
 
     async def probe_peer(self, entry: Entry, peer_id: int) -> bool:
@@ -167,23 +168,23 @@ class HolderClient:
             return False
         return True
 
-    async def prefer_partial_holder(self, entry: Entry, holders: list[int]) -> list[int]:
-        """Return holders behind the peer that has most of an interrupted copy, or [] while this peer's link is down.
+    async def prefer_partial_replica(self, entry: Entry, replicas: list[int]) -> list[int]:
+        """Return replicas behind the peer that has most of an interrupted copy, or [] while this peer's link is down.
 
         A copy that restarts elsewhere after each outage may never finish. The peer must take a block to be kept.
         """
-        if not (holders and (partial_copies := self._transfers.partial_copies.get(entry))):
-            return holders
-        holder = max(partial_copies, key=partial_copies.__getitem__)
-        has_link = await self.probe_peer(entry, holders[0])
-        if await self.probe_peer(entry, holder):
-            holders = [holder, *holders]
+        if not (replicas and (partial_copies := self._transfers.partial_copies.get(entry))):
+            return replicas
+        replica = max(partial_copies, key=partial_copies.__getitem__)
+        has_link = await self.probe_peer(entry, replicas[0])
+        if await self.probe_peer(entry, replica):
+            replicas = [replica, *replicas]
         elif not has_link:
             return []
-        partial_copies.pop(holder, None)
-        return holders
+        partial_copies.pop(replica, None)
+        return replicas
 
     def _create_progress(self) -> Progress:
         return Progress(
-            len(self._transfers.geometry.chunks), get_time(), self._context.settings.progress_window
+            len(self._transfers.chunk_layout.chunks), get_time(), self._context.settings.progress_window
         )

@@ -11,7 +11,7 @@ from hubfleet.overlay.plan import CurrentPlan
 from hubfleet.runtime.tasks import get_time
 
 SUSPICION_TIMEOUT_FACTOR = 10  # In failure timeouts, for a peer whose failure took a timeout to notice.
-REMOTE_HOLDER_COUNT = 3
+REMOTE_REPLICA_COUNT = 3
 CACHED_TREE_COUNT = 4
 STANDBY_COUNT = 8
 
@@ -63,7 +63,7 @@ class Routes:
         member = context.member if peer_id == context.peer_id else context.roster.all_by_id.get(peer_id)
         return member.site if member else ""
 
-    def list_remote_holders(self, peer_id: int) -> list[int]:
+    def list_remote_replicas(self, peer_id: int) -> list[int]:
         """Return well-connected peers of other sites that can take a whole vector of peer_id, best first."""
         context, plan = self._context, self._current_plan.plan
         by_id, site = context.roster.by_id, self._get_site(peer_id)
@@ -77,13 +77,13 @@ class Routes:
         """Return whether Settings.acknowledgement lets an update on this peer have its other copy on peer_id."""
         return not (self._context.settings.has_remote_acknowledgement and self._context.is_in_site(peer_id))
 
-    def list_holders(self, base_round: int, is_replacement: bool) -> list[int]:
+    def list_replicas(self, base_round: int, is_replacement: bool) -> list[int]:
         """Return whom to copy this peer's update to: its relays, else a hub, else any neighbour.
 
         For is_replacement of a lost copy, fast neighbours come before the hubs, to which every site is resending.
         """
         context, skipped = self._context, self.get_skipped()
-        remote_holders = self.list_remote_holders(context.peer_id)[:REMOTE_HOLDER_COUNT]
+        remote_replicas = self.list_remote_replicas(context.peer_id)[:REMOTE_REPLICA_COUNT]
         ineligible = self.get_ineligible_neighbours()
         neighbours = sorted(
             filter(self.may_hold_other_copy, self._links.get_peer_ids()),
@@ -94,36 +94,36 @@ class Routes:
                 item
                 for item in neighbours
                 if item in context.roster.well_connected
-                and item not in remote_holders
+                and item not in remote_replicas
                 and item not in ineligible
             ]
-            remote_holders = (
-                shuffle_peers(fast, mix_seed(base_round, context.peer_id))[:REMOTE_HOLDER_COUNT]
-                + remote_holders
+            remote_replicas = (
+                shuffle_peers(fast, mix_seed(base_round, context.peer_id))[:REMOTE_REPLICA_COUNT]
+                + remote_replicas
             )
-        holders = self.get_tree(base_round).list_holders(skipped) + remote_holders + neighbours
+        replicas = self.get_tree(base_round).list_replicas(skipped) + remote_replicas + neighbours
         if context.settings.has_remote_acknowledgement:  # The hubs and all neighbours may be in this site.
             neighbours += self.list_standby_groups(context.peer_id, base_round)[2]
-            holders = remote_holders + neighbours
+            replicas = remote_replicas + neighbours
         # A neighbour is known to be reachable now, so an old failure does not rule it out for long.
-        return [peer_id for peer_id in holders if peer_id not in skipped] or neighbours
+        return [peer_id for peer_id in replicas if peer_id not in skipped] or neighbours
 
-    def list_likely_holders(self, peer_id: int, base_round: int) -> list[int]:
+    def list_likely_replicas(self, peer_id: int, base_round: int) -> list[int]:
         """Return where the second copy of peer_id's update usually is."""
         tree, hubs = self._build_owner_tree(peer_id, base_round), self._context.ledger.record.body.hubs
-        return [*tree.list_holders(set()), *self.list_remote_holders(peer_id), *hubs]
+        return [*tree.list_replicas(set()), *self.list_remote_replicas(peer_id), *hubs]
 
     def list_standby_groups(
         self, peer_id: int, base_round: int, excluded: Collection[int] = ()
     ) -> list[list[int]]:
-        """Return where any holder puts a further copy of peer_id's update, the preferred group first.
+        """Return where any replica puts a further copy of peer_id's update, the preferred group first.
 
         The groups are the owner's relays, the rest of its site, fast peers of other sites, and this peer's
         neighbours. All but the last are the same on every peer, so that a search finds the copy.
         """
         roster, live_peers = self._context.roster, self._context.ledger.record.live_peers
         tree, site = self._build_owner_tree(peer_id, base_round), self._get_site(peer_id)
-        relays = tree.list_holders(set())
+        relays = tree.list_replicas(set())
         local = [
             item for item in tree.order if item != peer_id and item not in relays and item not in excluded
         ]

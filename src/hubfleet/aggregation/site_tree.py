@@ -1,7 +1,7 @@
 """The tree in which a site sums its updates of one base round. No I/O.
 
 The site's peers are shuffled with the base round as the seed, and laid out as a heap. Each peer copies
-its own update to its parent, which is both its second holder and its relay. The root has no parent, so
+its own update to its parent, which is both its second replica and its relay. The root has no parent, so
 it copies its update to its first child. A relay sends its sum to its parent, and the root to the hubs.
 """
 
@@ -32,7 +32,7 @@ class SiteTree:
         earlier = [peer_id for peer_id in self.order[: self._index] if peer_id not in skipped]
         return list(dict.fromkeys(ancestors + earlier[:FALLBACK_COUNT]))
 
-    def list_holders(self, skipped: set[int]) -> list[int]:
+    def list_replicas(self, skipped: set[int]) -> list[int]:
         """Return whom to copy this peer's own update to, best first."""
         later = [peer_id for peer_id in self.order[self._index + 1 :] if peer_id not in skipped]
         return self.list_upstream(skipped) + later[:FALLBACK_COUNT]

@@ -8,27 +8,27 @@ import msgspec
 
 from hubfleet.aggregation.admission import BatchAdmission, compute_weighting
 from hubfleet.aggregation.limits import Limits
-from hubfleet.aggregation.reduction import Members
-from hubfleet.codec.checksum import Checksum, Projector, combine_checksums
+from hubfleet.aggregation.reduction import RoundInputs
+from hubfleet.codec.checksum import Checksum, ChecksumCalculator, combine_checksums
 from hubfleet.ledger.ledger import Ledger
 
 
-class Content(msgspec.Struct, frozen=True, array_like=True):
-    members: Members
+class AggregationSpec(msgspec.Struct, frozen=True, array_like=True):
+    round_inputs: RoundInputs
     terms: tuple[tuple[tuple[float, float], bytes], ...]
     """The coefficients and the id of each included batch, in summation order."""
     checksum: Checksum | None
     """Of the delta. None if terms is empty."""
 
 
-def compute_content(
-    ledger: Ledger, projector: Projector, admission: BatchAdmission, limits: Limits, plan_id: int
-) -> Content:
+def compute_aggregation_spec(
+    ledger: Ledger, calculator: ChecksumCalculator, admission: BatchAdmission, limits: Limits, plan_id: int
+) -> AggregationSpec:
     """Call it after admission.return_mixed_batches(limits)."""
     included, rejections = admission.apply_limits(limits)
-    included.sort(key=lambda item: item.id)  # The same members give the same delta.
+    included.sort(key=lambda item: item.id)  # The same inputs give the same delta.
     weighting = compute_weighting(limits, included, ledger)
-    members = Members(
+    round_inputs = RoundInputs(
         plan_id,
         tuple(item.id for item in admission.accepted),
         tuple(item.batch for item in included),
@@ -41,7 +41,7 @@ def compute_content(
     checksum = None
     if terms:  # The partial sums of the groups add up to two levels of rounding.
         total = combine_checksums(
-            [(projector.expand_coefficient(*pair), item.get_checksum()) for pair, item in terms]
+            [(calculator.expand_coefficient(*pair), item.get_checksum()) for pair, item in terms]
         )
         checksum = Checksum(total.data, total.level_count + 2)
-    return Content(members, tuple((pair, item.id) for pair, item in terms), checksum)
+    return AggregationSpec(round_inputs, tuple((pair, item.id) for pair, item in terms), checksum)

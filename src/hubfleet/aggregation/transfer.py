@@ -15,7 +15,7 @@ from hubfleet.aggregation.manifest import Manifest
 from hubfleet.aggregation.progress import RelayProgress
 from hubfleet.aggregation.site_tree import FAN_IN
 from hubfleet.aggregation.uplink_probe import UplinkProbe, compute_slow_upload_seconds
-from hubfleet.aggregation.vector_store import Entry, Vector, VectorKind, VectorStore
+from hubfleet.aggregation.vector_store import Entry, VectorKind, VectorStore, WeightedSum
 from hubfleet.codec.quantization import dequantize
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, has_bit, make_bitmap
@@ -85,14 +85,14 @@ class Transfers:
         self.takes_updates: Callable[[], bool] = lambda: True
         self.is_leaving: Callable[[], bool] = lambda: False
         self.is_drained: Callable[[], bool] = lambda: False
-        self.geometry = vector_store.geometry
+        self.chunk_layout = vector_store.chunk_layout
         self.measured_wan_seconds: float | None = None
         """How long the latest upload to the hubs needed for one vector."""
         self.measured_uplink_seconds = 0.0
-        """The part of such a time that the uplink has caused, and not a holder's downlink."""
+        """The part of such a time that the uplink has caused, and not a shard owner's downlink."""
         self.upload_count = 0
-        self.slow_holders: dict[int, tuple[int, int]] = {}
-        """The holders that have needed a backup, each with the round and the coordinator at that time."""
+        self.slow_shard_owners: dict[int, tuple[int, int]] = {}
+        """The shard owners that have needed a backup, each with the round and the coordinator at that time."""
         self.progress = RelayProgress(context, vector_store)
         self.copy_progress_times: WeakKeyDictionary[Entry, float] = WeakKeyDictionary()
         """When another peer last confirmed blocks of a copy of each update."""
@@ -110,7 +110,7 @@ class Transfers:
         self._can_write = can_write
         self._is_fenced = is_fenced
         self._disk_changed = disk_changed
-        self._signed_targets: WeakKeyDictionary[Vector, int] = WeakKeyDictionary()
+        self._signed_targets: WeakKeyDictionary[WeightedSum, int] = WeakKeyDictionary()
         """The peer that last accepted the signatures of each vector."""
         self._removal_copies: WeakSet[Entry] = WeakSet()
         """The updates that this peer has accepted while leaving. Their owners must not acknowledge with them."""
@@ -121,11 +121,11 @@ class Transfers:
 
     def estimate_lan_seconds(self) -> float:
         """Return the time for one vector to a relay that all its children send to."""
-        return FAN_IN * self.geometry.vector_size / LAN_BYTES_PER_SECOND
+        return FAN_IN * self.chunk_layout.vector_size / LAN_BYTES_PER_SECOND
 
     def get_stated_seconds(self, target: int | None = None) -> float:
         """Return the time for one vector by the stated rates. Going around a relay can cost a further upload."""
-        wan_seconds = self.geometry.vector_size / self._context.member.uplink_bytes_per_second
+        wan_seconds = self.chunk_layout.vector_size / self._context.member.uplink_bytes_per_second
         is_in_site = target is not None and self._context.is_in_site(target)
         return max(wan_seconds, self.estimate_lan_seconds() * is_in_site)
 
@@ -135,12 +135,12 @@ class Transfers:
 
     def _get_slow_upload_seconds(self) -> float:
         context = self._context
-        return compute_slow_upload_seconds(context.settings, context.member, self.geometry.vector_size)
+        return compute_slow_upload_seconds(context.settings, context.member, self.chunk_layout.vector_size)
 
     def _measure_vector_seconds(self, start_time: float, start_bytes: int) -> float:
         """Return the time per vector of all uploads together, since sent_bytes.total_bytes was start_bytes."""
         byte_count = max(1, self.sent_bytes.total_bytes - start_bytes)
-        return (get_time() - start_time) * self.geometry.vector_size / byte_count
+        return (get_time() - start_time) * self.chunk_layout.vector_size / byte_count
 
     def _check_uplink(self, target: int, start_time: float, start_bytes: int) -> None:
         """Record the rate of a slow transfer in progress, if probes show that the link of target is not the cause."""
@@ -149,7 +149,7 @@ class Transfers:
         limit_seconds = self._get_slow_upload_seconds()
 
         async def record_if_confirmed() -> None:
-            if await self.uplink_probe.confirm_bottleneck(self.geometry.vector_size / seconds, target):
+            if await self.uplink_probe.confirm_bottleneck(self.chunk_layout.vector_size / seconds, target):
                 self.measured_uplink_seconds = seconds
             self._next_check_time = get_time() + 2 * window
 
@@ -165,12 +165,12 @@ class Transfers:
     def has_slow_uplink(self) -> bool:
         """Return whether the uplink is too slow for a hub."""
         limit_seconds = self._get_slow_upload_seconds()
-        is_slow_now = self.uplink_probe.get_saturated_rate() * limit_seconds < self.geometry.vector_size
+        is_slow_now = self.uplink_probe.get_saturated_rate() * limit_seconds < self.chunk_layout.vector_size
         return is_slow_now or self.has_measured_slow_uplink()
 
     async def push_vector(
         self,
-        vector: Vector,
+        vector: WeightedSum,
         target: int,
         kind: VectorKind,
         progress: Progress,
@@ -178,7 +178,7 @@ class Transfers:
         may_forward: bool = False,
     ) -> list[UpdateKey]:
         """Return once target has stored vector, or with the keys for which it declines a batch. Raises OSError."""
-        missing = set(self.geometry.chunks)
+        missing = set(self.chunk_layout.chunks)
 
         def confirm_chunks(chunks: range) -> None:
             missing.difference_update(chunks)
@@ -188,10 +188,10 @@ class Transfers:
         if not (reply.is_complete or reply.conflicts):
             start_time, start_bytes = get_time(), self.sent_bytes.total_bytes
             if not await self._send_chunks(
-                vector, target, kind, [*self.geometry.chunks], confirm_chunks, reply, pacer, may_forward
+                vector, target, kind, [*self.chunk_layout.chunks], confirm_chunks, reply, pacer, may_forward
             ):
                 raise RefusedError(f"peer {target} lost blocks that it had received")
-            is_whole = self.sent_bytes.total_bytes - start_bytes >= self.geometry.vector_size
+            is_whole = self.sent_bytes.total_bytes - start_bytes >= self.chunk_layout.vector_size
             if is_whole and not self._context.is_in_site(target):  # The uplink has at least this rate.
                 seconds = self._measure_vector_seconds(start_time, start_bytes)
                 self.measured_uplink_seconds = min(self.measured_uplink_seconds, seconds)
@@ -200,19 +200,25 @@ class Transfers:
         return list(reply.conflicts)
 
     async def push_chunks(
-        self, vector: Vector, target: int, chunks: list[int], on_change: Callable[[Iterable[int], bool], None]
+        self,
+        vector: WeightedSum,
+        target: int,
+        chunks: list[int],
+        on_change: Callable[[Iterable[int], bool], None],
     ) -> None:
         """Return once target holds chunks of a site's batch. Raises OSError.
 
         on_change receives chunks, and whether target has them. It may have lost some that it had confirmed.
         """
-        geometry, reply = (
-            self.geometry,
+        chunk_layout, reply = (
+            self.chunk_layout,
             await self._send_offer(vector, target, VectorKind.SHARD, may_forward=True),
         )
         absent = 0 if reply.is_complete else ~decode_bitmap(reply.present_blocks)
         missing = [
-            index for index in chunks if absent & make_bitmap(geometry.get_blocks(range(index, index + 1)))
+            index
+            for index in chunks
+            if absent & make_bitmap(chunk_layout.get_blocks(range(index, index + 1)))
         ]
         on_change(missing, False)
         on_change(set(chunks).difference(missing), True)
@@ -230,7 +236,7 @@ class Transfers:
 
     async def _send_chunks(
         self,
-        vector: Vector,
+        vector: WeightedSum,
         target: int,
         kind: VectorKind,
         chunks: list[int],
@@ -240,12 +246,12 @@ class Transfers:
         may_forward: bool,
     ) -> bool:
         """Send the blocks of chunks that reply lacks. Return whether target has then stored the whole vector."""
-        context, geometry, engine = self._context, self.geometry, self._context.transfer_engine
+        context, chunk_layout, engine = self._context, self.chunk_layout, self._context.transfer_engine
         is_shard = kind == VectorKind.SHARD
         is_quantized = is_shard and self._encoder.is_eight_bit_batch(vector)
         manifest = await self.build_sent_manifest(vector, is_quantized)
         present = decode_bitmap(reply.present_blocks)
-        if present.bit_count() == len(geometry.blocks):
+        if present.bit_count() == len(chunk_layout.blocks):
             present >>= 1  # The response to the last block waits until target has stored the vector.
 
         order = manifest.base_round  # The oldest vector goes first.
@@ -253,15 +259,15 @@ class Transfers:
 
         async def send_blocks(run: range) -> bool:
             is_stored, data = False, None
-            for blocks in geometry.split_blocks(run, pacer.request_bytes):
+            for blocks in chunk_layout.split_blocks(run, pacer.request_bytes):
                 if all(has_bit(present, index) for index in blocks):
                     continue
                 if is_quantized:
                     payload, _ = await self._encoder.read_quantized(vector, blocks)
                 else:
                     data = data or memoryview(await self._vector_store.read_vector(vector, run))
-                    payload = data[geometry.get_offset(blocks) - geometry.get_offset(run) :][
-                        : geometry.get_size(blocks)
+                    payload = data[chunk_layout.get_offset(blocks) - chunk_layout.get_offset(run) :][
+                        : chunk_layout.get_size(blocks)
                     ]
                 request = WriteBlocks(manifest.id, kind, blocks.start, len(blocks), is_quantized)
                 is_stored |= await engine.send_payload(
@@ -281,23 +287,23 @@ class Transfers:
         async def run_worker() -> bool:
             is_stored = False
             while chunks:
-                run = geometry.pop_chunks(chunks, pacer.request_bytes)
-                is_stored |= await send_blocks(geometry.get_blocks(run))
+                run = chunk_layout.pop_chunks(chunks, pacer.request_bytes)
+                is_stored |= await send_blocks(chunk_layout.get_blocks(run))
                 on_confirmed(run)
             return is_stored
 
         # The shards of a batch share the workers, so that a frozen hub cannot fill the window.
         worker_count = LAN_WORKER_COUNT if context.is_in_site(target) else WAN_WORKER_COUNT
-        worker_count = math.ceil(worker_count * len(chunks) / len(geometry.chunks))
+        worker_count = math.ceil(worker_count * len(chunks) / len(chunk_layout.chunks))
         return any(await run_concurrently([run_worker() for _ in range(worker_count)]))
 
-    async def build_sent_manifest(self, vector: Vector, may_quantize: bool) -> Manifest:
+    async def build_sent_manifest(self, vector: WeightedSum, may_quantize: bool) -> Manifest:
         """Return the manifest of what the receiver of vector stores. Raises OSError."""
         is_quantized = may_quantize and self._encoder.is_eight_bit_batch(vector)
         return await self._encoder.build_rounded_manifest(vector) if is_quantized else vector.manifest
 
     async def _send_offer(
-        self, vector: Vector, target: int, kind: VectorKind, may_forward: bool
+        self, vector: WeightedSum, target: int, kind: VectorKind, may_forward: bool
     ) -> OfferReply:
         """An offer is repeated every heartbeat, so its signatures, and an update's checksum, travel only once."""
         self._check_branch()
@@ -309,7 +315,7 @@ class Transfers:
             offer_type = RemovalOffer if vector.is_for_removal else Offer
             offer = offer_type(manifest, kind, self._is_fenced(), branch_id, self.is_drained())
             reply, _ = await self._context.messenger.call(target, offer, OfferReply, may_forward=may_forward)
-            self.progress.holder_counts[manifest.base_round][target] = reply.progress_count
+            self.progress.replica_counts[manifest.base_round][target] = reply.progress_count
             return reply
 
         unsigned = msgspec.structs.replace(manifest, signatures=())
@@ -376,10 +382,10 @@ class Transfers:
             if known:  # Store version 1 has no signatures.
                 known.manifest = msgspec.structs.replace(known.manifest, signatures=manifest.signatures)
                 self._vector_store.changed.notify()
-        if not known and not self._vector_store.projector.is_well_formed(manifest.checksum):
+        if not known and not self._vector_store.calculator.is_well_formed(manifest.checksum):
             raise RefusedError("the batch has no valid checksum")
         entry = self._vector_store.open_entry(manifest, offer.kind)
-        entry.other_holder = sender
+        entry.other_replica = sender
         if is_new_update and self.is_leaving():
             self._removal_copies.add(entry)
         else:
@@ -409,18 +415,18 @@ class Transfers:
         if entry is None:
             raise RefusedError("the vector was not offered")
         blocks = range(request.first_block, request.first_block + request.block_count)
-        geometry = self._vector_store.geometry
-        is_inside = 0 <= blocks.start < blocks.stop <= len(geometry.blocks)
-        if not is_inside or geometry.get_size(blocks) > MAX_REQUEST_BYTES:
+        chunk_layout = self._vector_store.chunk_layout
+        is_inside = 0 <= blocks.start < blocks.stop <= len(chunk_layout.blocks)
+        if not is_inside or chunk_layout.get_size(blocks) > MAX_REQUEST_BYTES:
             raise RefusedError("the payload does not fit the vector")
         if request.is_quantized:
             try:
                 payload = dequantize(
-                    self._layout, geometry.get_offset(blocks), geometry.get_size(blocks), payload
+                    self._layout, chunk_layout.get_offset(blocks), chunk_layout.get_size(blocks), payload
                 )
             except ValueError as error:
                 raise RefusedError(str(error)) from error
-        if len(payload) != geometry.get_size(blocks):
+        if len(payload) != chunk_layout.get_size(blocks):
             raise RefusedError("the payload does not have the size of its blocks")
 
         async def store_blocks() -> bool:

@@ -49,10 +49,10 @@ class UplinkProbe:
         self._has_failed = False
         self._last_target: int | None = None
 
-    def has_spare_capacity(self, holders: Collection[int]) -> bool:
-        """Return whether a recent probe was much faster than the uploads. Start one, around holders, if it is due."""
+    def has_spare_capacity(self, receivers: Collection[int]) -> bool:
+        """Return whether a recent probe was much faster than the uploads. Start one, around receivers, if it is due."""
         self._request_time = now = get_time()
-        if now >= self._next_time and (target := self._choose_target(holders)) is not None:
+        if now >= self._next_time and (target := self._choose_target(receivers)) is not None:
             self._next_time = math.inf
             self._context.tasks.spawn(self._send_probe(target))
         return now - self._pass_time < self._context.settings.progress_window
@@ -63,12 +63,12 @@ class UplinkProbe:
         is_overdue = now - self._request_time < self._context.settings.progress_window
         return self._sent_bytes.get_rate(now) if is_overdue and self._has_failed else math.inf
 
-    async def confirm_bottleneck(self, bytes_per_second: float, holder: int) -> bool:
-        """Return whether probes to holder and to a third site are both slower than the uploads' bytes_per_second."""
-        context, third_peer = self._context, self._choose_target([holder])
+    async def confirm_bottleneck(self, bytes_per_second: float, receiver: int) -> bool:
+        """Return whether probes to receiver and to a third site are both slower than the uploads' bytes_per_second."""
+        context, third_peer = self._context, self._choose_target([receiver])
         # The probes need twice the TARGET_DELAY by which other traffic can delay them on a fast uplink.
         members, size = context.roster.all_by_id, _compute_probe_size(2 * bytes_per_second)
-        if third_peer is None or members[third_peer].site in (context.member.site, members[holder].site):
+        if third_peer is None or members[third_peer].site in (context.member.site, members[receiver].site):
             return False
 
         async def is_probe_slower(target: int) -> bool:
@@ -82,11 +82,11 @@ class UplinkProbe:
                 return False
             return size < bytes_per_second * (get_time() - start_time)
 
-        return all(await run_concurrently([is_probe_slower(holder), is_probe_slower(third_peer)]))
+        return all(await run_concurrently([is_probe_slower(receiver), is_probe_slower(third_peer)]))
 
-    def _choose_target(self, holders: Collection[int]) -> int | None:
+    def _choose_target(self, receivers: Collection[int]) -> int | None:
         context, roster = self._context, self._context.roster
-        sites = {roster.by_id[holder].site for holder in holders if holder in roster.by_id}
+        sites = {roster.by_id[receiver].site for receiver in receivers if receiver in roster.by_id}
         ranks = {
             member.id: (
                 member.site == context.member.site,
@@ -96,7 +96,7 @@ class UplinkProbe:
                 member.id not in roster.well_connected,
             )
             for member in roster.members
-            if member.id != context.peer_id and member.id not in holders
+            if member.id != context.peer_id and member.id not in receivers
         }
         best_rank = min(ranks.values(), default=None)
         targets = [peer_id for peer_id, rank in ranks.items() if rank == best_rank]

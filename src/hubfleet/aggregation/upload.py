@@ -1,7 +1,7 @@
-"""Takes a finished batch out of its site: each chunk to one holder, then the manifest to the coordinator.
+"""Takes a finished batch out of its site: each chunk to one shard owner, then the manifest to the coordinator.
 
-The holders are the hubs at the start of the upload, and they stay when the hubs rotate or the coordinator changes.
-A chunk crosses the uplink again only if a plan excludes its holder.
+The shard owners are the hubs at the start of the upload, and they stay when the hubs rotate or the coordinator changes.
+A chunk crosses the uplink again only if a plan excludes its shard owner.
 """
 
 import asyncio
@@ -14,9 +14,9 @@ from typing import NoReturn
 import msgspec
 
 from hubfleet.aggregation.admission import Submit
-from hubfleet.aggregation.manifest import encode_placement
+from hubfleet.aggregation.manifest import encode_shard_map
 from hubfleet.aggregation.transfer import Transfers
-from hubfleet.aggregation.vector_store import CHECKSUM_ERROR_REASON, Vector
+from hubfleet.aggregation.vector_store import CHECKSUM_ERROR_REASON, WeightedSum
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.record import UpdateKey
@@ -32,26 +32,26 @@ RETRY_HEARTBEATS = 0.25
 
 class Upload:
     def __init__(
-        self, context: PeerContext, current_plan: CurrentPlan, transfers: Transfers, vector: Vector
+        self, context: PeerContext, current_plan: CurrentPlan, transfers: Transfers, vector: WeightedSum
     ) -> None:
         self._context = context
         self._current_plan = current_plan
         self._transfers = transfers
         self._vector = vector
-        self._holders: list[int] = []
-        """The holder of each chunk."""
+        self._shard_owners: list[int] = []
+        """The shard owner of each chunk."""
         self._unconfirmed: set[int] = set()
         self._senders: dict[int, tuple[asyncio.Task[None], Progress]] = {}
-        """For each holder, the task that sends its chunks."""
-        self._slow_holders: set[int] = set()
-        self._failing_holders: set[int] = set()
+        """For each shard owner, the task that sends its chunks."""
+        self._slow_shard_owners: set[int] = set()
+        self._failing_owners: set[int] = set()
         """Those whose latest request has failed."""
-        self._failed_holders: set[int] = set()
+        self._failed_owners: set[int] = set()
         """Those for which any request has failed."""
         self._is_link_bound = False
-        """Whether the duration of the upload measures the uplink: no holder has failed or left it idle."""
+        """Whether the duration of the upload measures the uplink: no shard owner has failed or left it idle."""
         self._last_submission: tuple[Submit, int, float] | None = None
-        """With its round, and the time at which the holders had confirmed every chunk."""
+        """With its round, and the time at which the shard owners had confirmed every chunk."""
         self._expected_seconds = 0.0
         self._busy_time = get_time()
         self._changed = Signal()
@@ -86,7 +86,7 @@ class Upload:
                 for task, _ in self._senders.values():
                     task.cancel()
                 self._senders.clear()
-            request = Submit(plan.id, manifest, encode_placement(self._holders), get_time() - start_time)
+            request = Submit(plan.id, manifest, encode_shard_map(self._shard_owners), get_time() - start_time)
             first_round = first_round or plan.round
             if plan.round > first_round:  # One missed close is ordinary, and needs no duplicate submission.
                 self._last_submission = request, plan.round, get_time()
@@ -98,10 +98,10 @@ class Upload:
                     return conflicts
 
     async def _resubmit_early(self) -> NoReturn:
-        """Submit a recently confirmed placement to each new round, while its holders confirm it again.
+        """Submit a recently confirmed shard map to each new round, while its shard owners confirm it again.
 
         Behind a full uplink, a short round closes before an offer and a submission have passed in turn.
-        A further plan of one round may be due to a lost chunk, so it waits for the holders.
+        A further plan of one round may be due to a lost chunk, so it waits for the shard owners.
         """
         context, current_plan = self._context, self._current_plan
         while True:
@@ -114,7 +114,7 @@ class Upload:
             plan, (request, _, confirmed_time) = current_plan.plan, self._last_submission
             self._last_submission = request, plan.round, confirmed_time
             is_recent = get_time() - confirmed_time < context.settings.progress_window
-            if is_recent and not any(has_bit(plan.excluded_peers, holder) for holder, _ in request.placement):
+            if is_recent and not any(has_bit(plan.excluded_peers, owner) for owner, _ in request.shard_map):
                 request = msgspec.structs.replace(request, plan_id=plan.id, upload_seconds=0.0)
                 with contextlib.suppress(OSError):  # _submit follows, and handles errors and conflicts.
                     await context.messenger.call(plan.coordinator, request, list[UpdateKey], may_forward=True)
@@ -141,12 +141,12 @@ class Upload:
                 transfers.progress.note_progress(manifest.base_round)
 
     async def _renew_shards(self) -> NoReturn:
-        """A holder deletes a shard that is not offered for a commit interval, and another shard can take longer."""
+        """Its owner deletes a shard that is not offered for a commit interval, and another shard can take longer."""
         while True:
             await asyncio.sleep(COMMIT_INTERVAL_SECONDS / 4)
-            for holder in dict.fromkeys(self._holders):
+            for owner in dict.fromkeys(self._shard_owners):
                 with contextlib.suppress(OSError):
-                    await self._transfers.push_chunks(self._vector, holder, [], lambda chunks, are_held: None)
+                    await self._transfers.push_chunks(self._vector, owner, [], lambda chunks, are_held: None)
 
     async def _wait_for_change(self, plan: Plan) -> list[UpdateKey]:
         await self._current_plan.changed.wait_until(lambda: self._current_plan.plan != plan)
@@ -165,10 +165,10 @@ class Upload:
                 await asyncio.sleep(RETRY_HEARTBEATS * self._context.heartbeat_interval)
 
     async def _place_chunks(self) -> Plan:
-        """Return the current plan once every chunk is confirmed by a holder that the plan does not exclude."""
-        context, chunks = self._context, self._transfers.geometry.chunks
+        """Return the current plan once every chunk is confirmed by a shard owner that the plan does not exclude."""
+        context, chunks = self._context, self._transfers.chunk_layout.chunks
         start_time, self._unconfirmed = get_time(), set(chunks)
-        self._is_link_bound = not self._holders
+        self._is_link_bound = not self._shard_owners
         best_seconds, start_bytes = math.inf, self._transfers.sent_bytes.total_bytes
         while True:
             best_seconds = min(best_seconds, self._extrapolate_duration(start_time))
@@ -177,9 +177,9 @@ class Upload:
                     task.result()
             if plan := self._current_plan.plan:
                 shards = split_into_shards(len(chunks), plan.hubs)
-                owners = [hub for hub, shard in shards.items() for _ in shard]
-                self._holders = self._holders or list(owners)
-                self._move_chunks(plan, owners)
+                planned_hubs = [hub for hub, shard in shards.items() for _ in shard]
+                self._shard_owners = self._shard_owners or list(planned_hubs)
+                self._move_chunks(plan, planned_hubs)
                 if not self._unconfirmed:
                     break
                 self._start_senders()
@@ -187,7 +187,7 @@ class Upload:
         if self._is_link_bound and best_seconds < math.inf:
             # Other batches of this peer have shared the uplink.
             sent_bytes = max(1, self._transfers.sent_bytes.total_bytes - start_bytes)
-            vector_count = sent_bytes / self._transfers.geometry.vector_size
+            vector_count = sent_bytes / self._transfers.chunk_layout.vector_size
             best_seconds = min(best_seconds, (get_time() - start_time) / vector_count)
             self._record_duration(self._extrapolate_duration(start_time), best_seconds)
         return plan
@@ -195,76 +195,76 @@ class Upload:
     def _extrapolate_duration(self, start_time: float) -> float:
         """Return the time for a whole vector at the mean rate at which other sites have confirmed chunks."""
         count = sum(
-            index not in self._unconfirmed and not self._context.is_in_site(holder)
-            for index, holder in enumerate(self._holders)
+            index not in self._unconfirmed and not self._context.is_in_site(owner)
+            for index, owner in enumerate(self._shard_owners)
         )
-        return (get_time() - start_time) * len(self._holders) / count if count else math.inf
+        return (get_time() - start_time) * len(self._shard_owners) / count if count else math.inf
 
     def _record_duration(self, seconds: float, best_seconds: float) -> None:
         """The uplink has at least its best rate. With one remote site, the slow link may be that site's."""
         context, transfers = self._context, self._transfers
-        sites = {context.roster.all_by_id[holder].site for holder in self._holders} - {context.member.site}
+        sites = {context.roster.all_by_id[owner].site for owner in self._shard_owners} - {context.member.site}
         transfers.measured_wan_seconds = seconds
         if len(sites) > 1 or best_seconds < transfers.measured_uplink_seconds:
             transfers.measured_uplink_seconds = best_seconds
 
-    def _move_chunks(self, plan: Plan, owners: list[int]) -> None:
-        """Give all chunks of an excluded holder, and the unconfirmed ones of a slow holder, to other hubs."""
-        slow_holders, has_idle_link = self._find_slow_holders(plan)
+    def _move_chunks(self, plan: Plan, planned_hubs: list[int]) -> None:
+        """Give all chunks of an excluded shard owner, and the unconfirmed ones of a slow shard owner, to other hubs."""
+        slow_shard_owners, has_idle_link = self._find_slow_shard_owners(plan)
         # While this link is busy, a move would only leave the same chunks to the hubs' links.
-        usable = [hub for hub in plan.hubs if hub not in self._slow_holders] if has_idle_link else []
-        for index, holder in enumerate(self._holders):
-            if has_bit(plan.excluded_peers, holder) or (
-                holder in slow_holders and index in self._unconfirmed
+        usable = [hub for hub in plan.hubs if hub not in self._slow_shard_owners] if has_idle_link else []
+        for index, owner in enumerate(self._shard_owners):
+            if has_bit(plan.excluded_peers, owner) or (
+                owner in slow_shard_owners and index in self._unconfirmed
             ):
-                is_owner_usable = owners[index] in usable or not usable
-                self._holders[index] = owners[index] if is_owner_usable else usable[holder % len(usable)]
+                is_usable = planned_hubs[index] in usable or not usable
+                self._shard_owners[index] = planned_hubs[index] if is_usable else usable[owner % len(usable)]
                 self._unconfirmed.add(index)
                 self._last_submission = None
-                self._is_link_bound &= holder in slow_holders and not has_idle_link
-        for holder, (task, _) in list(self._senders.items()):
-            if not task.done() and not self._list_unconfirmed(holder):
+                self._is_link_bound &= owner in slow_shard_owners and not has_idle_link
+        for owner, (task, _) in list(self._senders.items()):
+            if not task.done() and not self._list_unconfirmed(owner):
                 task.cancel()
-                del self._senders[holder]
+                del self._senders[owner]
 
-    def _find_slow_holders(self, plan: Plan) -> tuple[list[int], bool]:
+    def _find_slow_shard_owners(self, plan: Plan) -> tuple[list[int], bool]:
         """Apply the progress rule. Also return whether the uplink is idle after a finished shard, or carries none.
 
-        A holder that still answers is left or reported only if a probe has shown that the uplink is not the bottleneck.
+        An owner that still answers is left or reported only if a probe has shown that the uplink is not the bottleneck.
         """
         context, transfers, now = self._context, self._transfers, get_time()
-        remote = [item for holder, (_, item) in self._senders.items() if not context.is_in_site(holder)]
+        remote = [item for owner, (_, item) in self._senders.items() if not context.is_in_site(owner)]
         if context.transfer_engine.wan_uplink.has_queue or all(item.remaining_count for item in remote):
             self._busy_time = now
         is_last_shard = now - self._busy_time > context.settings.progress_window
         expected_seconds = max(self._expected_seconds, 2 * self._estimate_seconds(plan))
-        # Requests that advance do not time out, so a holder whose chunks outlast the window counts as failed.
+        # Requests that advance do not time out, so a shard owner whose chunks outlast the window counts as failed.
         window = context.settings.progress_window
         stalled = {
             key for key, (_, item) in self._senders.items() if item.estimate_chunk_seconds(now) > window
         }
-        suspects = self._list_overdue_holders(
-            self._failed_holders | stalled, 0.0 if is_last_shard else expected_seconds
+        suspects = self._list_overdue_owners(
+            self._failed_owners | stalled, 0.0 if is_last_shard else expected_seconds
         )
         if not (suspects and transfers.uplink_probe.has_spare_capacity(suspects)):
             # No plan excludes a former hub that has failed before the batch was submitted.
-            return self._list_overdue_holders(self._failing_holders.difference(plan.hubs), math.inf), False
-        for holder in suspects:
-            end_time = now + self._senders[holder][1].estimate_remaining_seconds(now)
+            return self._list_overdue_owners(self._failing_owners.difference(plan.hubs), math.inf), False
+        for owner in suspects:
+            end_time = now + self._senders[owner][1].estimate_remaining_seconds(now)
             if is_last_shard or end_time > self._current_plan.deadline:
-                self._slow_holders.add(holder)
-                transfers.slow_holders[holder] = plan.round, plan.coordinator
-        if self._slow_holders and not is_last_shard:  # Their replacements may be as slow.
+                self._slow_shard_owners.add(owner)
+                transfers.slow_shard_owners[owner] = plan.round, plan.coordinator
+        if self._slow_shard_owners and not is_last_shard:  # Their replacements may be as slow.
             self._expected_seconds = min((item.estimate_duration(now) for item in remote), default=0.0)
-        # If every holder outside the site stalls, no shard is ever finished.
+        # If every shard owner outside the site stalls, no shard is ever finished.
         return suspects, is_last_shard or not transfers.sent_bytes.get_rate(now)
 
-    def _list_overdue_holders(self, failed: set[int], expected_seconds: float) -> list[int]:
-        """expected_seconds does not apply to the holders in failed."""
+    def _list_overdue_owners(self, failed: set[int], expected_seconds: float) -> list[int]:
+        """expected_seconds does not apply to the shard owners in failed."""
         return [
-            holder
-            for holder, (_, item) in self._senders.items()
-            if item.needs_backup(get_time(), 0.0 if holder in failed else expected_seconds, 0.0)
+            owner
+            for owner, (_, item) in self._senders.items()
+            if item.needs_backup(get_time(), 0.0 if owner in failed else expected_seconds, 0.0)
         ]
 
     def _estimate_seconds(self, plan: Plan) -> float:
@@ -273,49 +273,49 @@ class Upload:
             return context.settings.collect_timeout / 2
         return max(
             transfers.estimate_wan_seconds(),
-            context.roster.estimate_intake_seconds(plan.hubs, transfers.geometry.vector_size),
+            context.roster.estimate_intake_seconds(plan.hubs, transfers.chunk_layout.vector_size),
         )
 
-    def _list_unconfirmed(self, holder: int) -> list[int]:
-        return sorted(index for index in self._unconfirmed if self._holders[index] == holder)
+    def _list_unconfirmed(self, owner: int) -> list[int]:
+        return sorted(index for index in self._unconfirmed if self._shard_owners[index] == owner)
 
     def _start_senders(self) -> None:
-        for holder in dict.fromkeys(self._holders[index] for index in sorted(self._unconfirmed)):
-            if holder not in self._senders or self._senders[holder][0].done():
-                count, window = len(self._list_unconfirmed(holder)), self._context.settings.progress_window
+        for owner in dict.fromkeys(self._shard_owners[index] for index in sorted(self._unconfirmed)):
+            if owner not in self._senders or self._senders[owner][0].done():
+                count, window = len(self._list_unconfirmed(owner)), self._context.settings.progress_window
                 progress = Progress(count, get_time(), window)
-                task = asyncio.create_task(self._send_chunks(holder, progress))
+                task = asyncio.create_task(self._send_chunks(owner, progress))
                 task.add_done_callback(self._on_sender_done)
-                self._senders[holder] = task, progress
+                self._senders[owner] = task, progress
 
     def _on_sender_done(self, task: asyncio.Task[None]) -> None:
         if not task.cancelled():
             task.exception()  # _place_chunks raises it, unless it is cancelled first.
             self._changed.notify()
 
-    async def _send_chunks(self, holder: int, progress: Progress) -> None:
+    async def _send_chunks(self, owner: int, progress: Progress) -> None:
         """Retry until cancelled, since a failure may be that of this site's own link."""
 
         def update_chunks(chunks: Iterable[int], are_held: bool) -> None:
-            self._failing_holders.discard(holder)
+            self._failing_owners.discard(owner)
             update = self._unconfirmed.difference_update if are_held else self._unconfirmed.update
-            update(indexes := [index for index in chunks if self._holders[index] == holder])
+            update(indexes := [index for index in chunks if self._shard_owners[index] == owner])
             if indexes and not are_held:
                 self._last_submission = None
-            progress.set_remaining_count(len(self._list_unconfirmed(holder)), get_time())
+            progress.set_remaining_count(len(self._list_unconfirmed(owner)), get_time())
 
         mismatch_count = 0
-        while self._list_unconfirmed(holder):
-            chunks = [index for index, item in enumerate(self._holders) if item == holder]
+        while self._list_unconfirmed(owner):
+            chunks = [index for index, item in enumerate(self._shard_owners) if item == owner]
             try:
-                await self._transfers.push_chunks(self._vector, holder, chunks, update_chunks)
+                await self._transfers.push_chunks(self._vector, owner, chunks, update_chunks)
             except OSError as error:
-                logger.debug("peer %d does not take a shard: %s", holder, error)
+                logger.debug("peer %d does not take a shard: %s", owner, error)
                 self._last_submission = None
-                self._failing_holders.add(holder)
-                self._failed_holders.add(holder)
+                self._failing_owners.add(owner)
+                self._failed_owners.add(owner)
                 mismatch_count += str(error) == CHECKSUM_ERROR_REASON
                 # One mismatch may be this peer's fault, and so may a mismatch at every hub.
                 if mismatch_count > 1 and any(not item.remaining_count for _, item in self._senders.values()):
-                    self._context.faults.report_fault(holder, "it alone finds a batch's checksum wrong")
+                    self._context.faults.report_fault(owner, "it alone finds a batch's checksum wrong")
                 await asyncio.sleep(RETRY_HEARTBEATS * self._context.heartbeat_interval)

@@ -22,10 +22,10 @@ from typing import Any, Self
 
 import msgspec
 
-from hubfleet.aggregation.manifest import Geometry, Manifest, compute_update_digest
+from hubfleet.aggregation.manifest import ChunkLayout, Manifest, compute_update_digest
 from hubfleet.aggregation.site_tree import FAN_IN
 from hubfleet.archive.space import check_voting_space
-from hubfleet.codec.checksum import Checksum, Projector
+from hubfleet.codec.checksum import Checksum, ChecksumCalculator
 from hubfleet.codec.recomputation import compute_verified_sum
 from hubfleet.context import PeerContext
 from hubfleet.errors import InvalidUpdateError
@@ -100,7 +100,7 @@ class Entry:
     pending_rewrite: Callable[["Entry"], None] | None = None
     """The blocking write without which a restart may not find this update intact. Until it succeeds, the update is
     sent on, but counts as no copy."""
-    other_holder: int | None = None
+    other_replica: int | None = None
     """The peer that last offered this vector, or confirmed a copy of it."""
     used_time: float = field(default_factory=get_time)
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
@@ -111,7 +111,7 @@ class Entry:
 
 
 @dataclass(frozen=True, eq=False)
-class Vector:
+class WeightedSum:
     """The weighted mean of complete entries. It is summed as it is sent, and never stored."""
 
     manifest: Manifest
@@ -140,8 +140,8 @@ class VectorStore:
         probe_disk: Callable[[], object],
     ) -> None:
         """report_error is told when a write fails, and probe_disk is called when one takes long."""
-        self.geometry = Geometry(layout.vector_size)
-        self.projector = Projector(layout, self.geometry.chunk_size)
+        self.chunk_layout = ChunkLayout(layout.vector_size)
+        self.calculator = ChecksumCalculator(layout, self.chunk_layout.chunk_size)
         self.can_read = True
         """False while the latest complete vector could not be read back. No round then waits for this peer."""
         self.entries: dict[tuple[bytes, VectorKind], Entry] = {}
@@ -283,13 +283,13 @@ class VectorStore:
 
     def _read_update(self, path: str, evicts_cache: bool) -> Entry:
         """Blocks. Raises OSError."""
-        disk, geometry = self._context.disk, self.geometry
+        disk, chunk_layout = self._context.disk, self.chunk_layout
         if evicts_cache:
             disk.evict_cache(path)
-        trailer = disk.read(path, geometry.vector_size)
+        trailer = disk.read(path, chunk_layout.vector_size)
         manifest = _decode_trailer(trailer)
-        vector = disk.read(path, 0, geometry.vector_size)
-        digests = compute_block_digests(vector, geometry.block_size)
+        vector = disk.read(path, 0, chunk_layout.vector_size)
+        digests = compute_block_digests(vector, chunk_layout.block_size)
         _check_update(manifest, digests)
         manifest = self._measure_update(manifest, vector)
         if path != _name_update(manifest):
@@ -299,7 +299,7 @@ class VectorStore:
             VectorKind.UPDATE,
             path,
             dict(enumerate(digests)),
-            set(geometry.chunks),
+            set(chunk_layout.chunks),
             is_complete=True,
             is_durable=True,
             is_loaded=True,
@@ -313,9 +313,9 @@ class VectorStore:
 
     def _rewrite_file(self, trailer: bytes, entry: Entry) -> None:
         """Write the same bytes in place, since the disk may be full."""
-        disk, geometry = self._context.disk, self.geometry
-        disk.write(entry.path, geometry.vector_size, [trailer])
-        disk.write(entry.path, 0, [self._read_blocks(entry, geometry.blocks)])
+        disk, chunk_layout = self._context.disk, self.chunk_layout
+        disk.write(entry.path, chunk_layout.vector_size, [trailer])
+        disk.write(entry.path, 0, [self._read_blocks(entry, chunk_layout.blocks)])
 
     def _try_rewrite(self, entry: Entry) -> None:
         """Blocks. A failure keeps entry, since its vector is intact and may be the last copy."""
@@ -334,7 +334,7 @@ class VectorStore:
         except InvalidUpdateError as error:
             raise CorruptionError(str(error)) from error
         return msgspec.structs.replace(
-            manifest, norms=(norms,), checksum=self.projector.compute_checksum(vector)
+            manifest, norms=(norms,), checksum=self.calculator.compute_checksum(vector)
         )
 
     def open_entry(self, manifest: Manifest, kind: VectorKind) -> Entry:
@@ -363,11 +363,11 @@ class VectorStore:
     async def _write(
         self, entry: Entry, blocks: range, data: Buffer, digests: Sequence[bytes] | None
     ) -> OSError | None:
-        disk, geometry = self._context.disk, self.geometry
+        disk, chunk_layout = self._context.disk, self.chunk_layout
         is_update = entry.kind == VectorKind.UPDATE
         is_own_update = is_update and entry.manifest.updates[0].peer == self._context.peer_id
         # Received vectors leave space for this peer's own update.
-        own_bytes = 0 if is_own_update else geometry.vector_size
+        own_bytes = 0 if is_own_update else chunk_layout.vector_size
 
         def sync_update() -> None:
             disk.sync_file(entry.path)
@@ -381,13 +381,13 @@ class VectorStore:
                 (self._spare_files if is_update else disk).create(entry.path)
                 entry.is_created = True
             check_voting_space(self._context, len(data) + own_bytes)  # A refusal frees the spare file.
-            disk.write(entry.path, geometry.get_offset(blocks), [data])
+            disk.write(entry.path, chunk_layout.get_offset(blocks), [data])
             entry.digests.update(
-                zip(blocks, digests or compute_block_digests(data, geometry.block_size), strict=True)
+                zip(blocks, digests or compute_block_digests(data, chunk_layout.block_size), strict=True)
             )
-            self._verify_chunks(entry, geometry.get_covering_chunks(blocks))
-            if is_update and len(entry.verified_chunks) == len(geometry.chunks):
-                _check_update(entry.manifest, [entry.digests[index] for index in geometry.blocks])
+            self._verify_chunks(entry, chunk_layout.get_covering_chunks(blocks))
+            if is_update and len(entry.verified_chunks) == len(chunk_layout.chunks):
+                _check_update(entry.manifest, [entry.digests[index] for index in chunk_layout.blocks])
                 self._write_trailer(entry)
                 if is_own_update:
                     sync_update()
@@ -409,7 +409,7 @@ class VectorStore:
                 entry.used_time = get_time()
                 if is_update and not self.contains(entry):  # With its final name, the file would stay.
                     return None
-                if len(entry.verified_chunks) == len(geometry.chunks):
+                if len(entry.verified_chunks) == len(chunk_layout.chunks):
                     entry.is_complete = True
                     self.changed.notify()
                     if is_update and not entry.is_durable:
@@ -482,21 +482,21 @@ class VectorStore:
 
     def _verify_chunks(self, entry: Entry, chunks: range) -> None:
         """Read back those of chunks that are whole, so that a wrong or unreadable one is never confirmed. Blocks."""
-        geometry, checksum = self.geometry, entry.manifest.get_checksum()
+        chunk_layout, checksum = self.chunk_layout, entry.manifest.get_checksum()
         whole = [
             index
             for index in chunks
-            if all(map(entry.digests.__contains__, geometry.get_blocks(range(index, index + 1))))
+            if all(map(entry.digests.__contains__, chunk_layout.get_blocks(range(index, index + 1))))
         ]
         while whole:
-            blocks = geometry.get_blocks(chunks := geometry.pop_chunks(whole, MAX_REQUEST_BYTES))
+            blocks = chunk_layout.get_blocks(chunks := chunk_layout.pop_chunks(whole, MAX_REQUEST_BYTES))
             try:
                 data = self._read_blocks(entry, blocks)
             except OSError as error:
                 self.can_read = False
                 raise _ReadBackError(f"it cannot read a vector that it has just written: {error}") from error
             self.can_read = True
-            if self.projector.find_wrong_offsets(checksum, geometry.get_offset(blocks), data):
+            if self.calculator.find_wrong_offsets(checksum, chunk_layout.get_offset(blocks), data):
                 raise ChecksumError(CHECKSUM_ERROR_REASON)
             entry.verified_chunks.update(chunks)
 
@@ -518,7 +518,7 @@ class VectorStore:
     async def _check_updates(self) -> None:
         """Read a block and the trailer of each update from the device. Nothing else reads a waiting update."""
         context = self._context
-        for index in itertools.cycle(self.geometry.blocks):
+        for index in itertools.cycle(self.chunk_layout.blocks):
             entries = [entry for entry in self.entries.values() if entry.is_durable]
             await asyncio.sleep(UPDATE_CHECK_HEARTBEATS * context.heartbeat_interval)
             for entry in filter(self.contains, entries):
@@ -536,7 +536,7 @@ class VectorStore:
             self._context.disk.evict_cache(entry.path)
         self._read_blocks(entry, range(index, index + 1))
         try:
-            _decode_trailer(self._context.disk.read(entry.path, self.geometry.vector_size))
+            _decode_trailer(self._context.disk.read(entry.path, self.chunk_layout.vector_size))
         except CorruptionError:  # The manifest is in memory, and this may be the last copy of the vector.
             entry.pending_rewrite = entry.pending_rewrite or self._write_trailer
         self._try_rewrite(entry)
@@ -544,7 +544,7 @@ class VectorStore:
     def _write_trailer(self, entry: Entry) -> None:
         trailer = encode_with_checksum(entry.manifest)
         self._context.disk.write(
-            entry.path, self.geometry.vector_size, [len(trailer).to_bytes(4, "little"), trailer]
+            entry.path, self.chunk_layout.vector_size, [len(trailer).to_bytes(4, "little"), trailer]
         )
 
     def _handle_read_error(self, entry: Entry, error: OSError) -> None:
@@ -557,28 +557,30 @@ class VectorStore:
                 self.changed.notify()
 
     def _read_blocks(self, entry: Entry, blocks: range) -> bytes:
-        geometry = self.geometry
-        offset = geometry.get_offset(blocks)
+        chunk_layout = self.chunk_layout
+        offset = chunk_layout.get_offset(blocks)
         try:
-            data = self._context.disk.read(entry.path, offset, geometry.get_size(blocks))
+            data = self._context.disk.read(entry.path, offset, chunk_layout.get_size(blocks))
         except FileNotFoundError:
             if entry.kind != VectorKind.UPDATE:
                 raise
             # Another thread may have finished the fsync, and renamed the file.
-            data = self._context.disk.read(_name_update(entry.manifest), offset, geometry.get_size(blocks))
-        if compute_block_digests(data, geometry.block_size) != [entry.digests[index] for index in blocks]:
+            data = self._context.disk.read(
+                _name_update(entry.manifest), offset, chunk_layout.get_size(blocks)
+            )
+        if compute_block_digests(data, chunk_layout.block_size) != [entry.digests[index] for index in blocks]:
             raise CorruptionError(f"{entry.path} is damaged")
         return data
 
-    async def read_vector(self, vector: Vector, blocks: range) -> Buffer:
+    async def read_vector(self, vector: WeightedSum, blocks: range) -> Buffer:
         """Raises OSError or WrongSumError."""
         if len(vector.terms) == 1:
             return await self.sum_blocks(vector.terms, blocks, None)
-        geometry = self.geometry
-        covering = geometry.get_blocks(geometry.get_covering_chunks(blocks))
+        chunk_layout = self.chunk_layout
+        covering = chunk_layout.get_blocks(chunk_layout.get_covering_chunks(blocks))
         data = await self.sum_blocks(vector.terms, covering, vector.manifest.get_checksum())
-        return memoryview(data)[geometry.get_offset(blocks) - geometry.get_offset(covering) :][
-            : geometry.get_size(blocks)
+        return memoryview(data)[chunk_layout.get_offset(blocks) - chunk_layout.get_offset(covering) :][
+            : chunk_layout.get_size(blocks)
         ]
 
     def add_terms(
@@ -595,7 +597,7 @@ class VectorStore:
         total = next(iter(terms))[1] if is_single else compute_verified_sum(self.layout, offset, terms)
         if total is None:
             raise WrongSumError("two computations of its sum differ")
-        if checksum and self.projector.find_wrong_offsets(checksum, offset, total):
+        if checksum and self.calculator.find_wrong_offsets(checksum, offset, total):
             raise WrongSumError("its sum does not match the updates' checksums")
         return total
 
@@ -612,7 +614,7 @@ class VectorStore:
                 entry.is_unreadable = False
                 yield coefficient, data
 
-        offset, is_single = self.geometry.get_offset(blocks), len(terms) == 1 and terms[0][0] == 1.0
+        offset, is_single = self.chunk_layout.get_offset(blocks), len(terms) == 1 and terms[0][0] == 1.0
         try:
             return await self.run_on_disk(lambda: self.add_terms(offset, read_terms(), checksum, is_single))
         except WrongSumError as error:
@@ -645,7 +647,7 @@ class VectorStore:
             [
                 entry
                 for entry in updates
-                if not entry.is_complete and entry.other_holder == entry.manifest.updates[0].peer
+                if not entry.is_complete and entry.other_replica == entry.manifest.updates[0].peer
             ]
         )
 

@@ -81,7 +81,7 @@ class AdminClient(ProbingClient):
         """Ask every member whether it has started. Changes nothing. Raises ConflictError."""
         return self._exchange_msgpack("/v1/start", None, StartStatus)
 
-    def found_fleet(self, order: StartOrder) -> StartResult:
+    def bootstrap_fleet(self, order: StartOrder) -> StartResult:
         """After any error, a new survey is safe."""
         return self._exchange_msgpack("/v1/start", order, StartResult)
 

@@ -1,11 +1,11 @@
 """Keeps every saved round on five peers, and lets all others delete theirs (rule S9).
 
-The first holder of a new round collects the confirmations of all five, and reports the round to
+The first replica of a new round collects the confirmations of all five, and reports the round to
 the coordinator. The next record then counts it as archived, which frees every copy in rounds/. From
-there on, each holder checks on the others and repairs their losses. An archive copy is deleted only
-after five other holders have each verified their own, or once an operator has pruned the round.
+there on, each replica checks on the others and repairs their losses. An archive copy is deleted only
+after five other replicas have each verified their own, or once an operator has pruned the round.
 
-The holders may all be destroyed after their confirmations, so some peers ask them again before they free a copy.
+The replicas may all be destroyed after their confirmations, so some peers ask them again before they free a copy.
 """
 
 import asyncio
@@ -17,17 +17,17 @@ from collections.abc import Callable
 from hubfleet.archive.copies import MAX_RETRY_HEARTBEATS, ArchiveCopies
 from hubfleet.archive.drain import PAGE_ROUND_COUNT, ArchiveDrain, ListRounds
 from hubfleet.archive.history import History
-from hubfleet.archive.placement import ARCHIVE_COPY_COUNT, MIN_COPY_COUNT, Placement
+from hubfleet.archive.placement import ARCHIVE_COPY_COUNT, MIN_COPY_COUNT, ReplicaPlacement
 from hubfleet.archive.progress import is_archived
 from hubfleet.archive.pruning import Pruner
 from hubfleet.archive.replicas import (
     MAX_ROUNDS_PER_REQUEST,
-    ArchiveHolders,
+    ArchiveReplicas,
     CopyState,
-    list_confirmed_holders,
+    list_confirmed_replicas,
     split_rounds,
 )
-from hubfleet.archive.space import CHECK_HEARTBEATS, ArchiveSpace, get_min_holder_count
+from hubfleet.archive.space import CHECK_HEARTBEATS, ArchiveSpace, get_min_replica_count
 from hubfleet.context import PeerContext
 from hubfleet.dissemination.disseminator import ModelDisseminator
 from hubfleet.ledger.bitmap import has_bit
@@ -40,12 +40,12 @@ from hubfleet.transport.messenger import Reply
 RECENT_ROUND_COUNT = 2  # Kept on every peer, for neighbours that are slightly behind.
 NEW_ROUND_WINDOW = 64
 CHECKING_VOTER_COUNT = 2 * ARCHIVE_COPY_COUNT
-"""The voters that keep a copy in rounds/ until the holders have answered. The holders can be among them."""
+"""The voters that keep a copy in rounds/ until the replicas have answered. The replicas can be among them."""
 REPAIR_HEARTBEATS = 4
 DECLINED_REPAIR_HEARTBEATS = 60
 """The interval of the checks of a round that more peers decline than hold. It is near that of the default period."""
 RELEASE_ROUND_COUNT = 16
-"""Surplus copies that one peer has the holders verify at a time."""
+"""Surplus copies that one peer has the replicas verify at a time."""
 MAX_SCRUB_CYCLE_SECONDS = 7 * 86400.0
 
 
@@ -57,7 +57,7 @@ class Archive:
         store: RoundStore,
         disseminator: ModelDisseminator,
         history: History,
-        placement: Placement,
+        placement: ReplicaPlacement,
         vector_size: int,
         get_quorum_time: Callable[[], float],
         get_space_error_count: Callable[[], int],
@@ -66,7 +66,7 @@ class Archive:
         get_symbol_share: Callable[[], float],
     ) -> None:
         self.confirmed_rounds: dict[int, None] = {}
-        """Rounds that all holders have confirmed to this peer, and that no record counts as archived yet."""
+        """Rounds that all replicas have confirmed to this peer, and that no record counts as archived yet."""
         self.confirmed_changed = Signal()
         self.space = ArchiveSpace(context, store, placement, vector_size, get_symbol_share)
         self.pruner = Pruner(context, links, store, disseminator, self.space, get_space_error_count)
@@ -76,8 +76,8 @@ class Archive:
         self._history = history
         self._placement = placement
         self._are_symbols_pending = are_symbols_pending
-        self._holders = holders = ArchiveHolders(context, history, get_quorum_time)
-        self.has_quorum_contact = holders.has_quorum_contact
+        self._replicas = replicas = ArchiveReplicas(context, history, get_quorum_time)
+        self.has_quorum_contact = replicas.has_quorum_contact
         self._copies = ArchiveCopies(
             context,
             store,
@@ -85,7 +85,7 @@ class Archive:
             history,
             self.space,
             self.pruner,
-            holders.has_quorum_contact,
+            replicas.has_quorum_contact,
             is_coordinator_idle,
         )
         self.save_copy = self._copies.save_copy
@@ -93,10 +93,10 @@ class Archive:
         self._surplus_rounds: list[int] = []
         self._surplus_changed = Signal()
         self._unchecked_rounds: list[int] = []
-        """The obsolete rounds whose holders this peer asks before it deletes them."""
+        """The obsolete rounds whose replicas this peer asks before it deletes them."""
         self._unchecked_changed = Signal()
         self._declined_rounds: dict[int, list[int]] = {}
-        """The confirmed holders of each round that is not checked again before _declined_check_time."""
+        """The confirmed replicas of each round that is not checked again before _declined_check_time."""
         self._declined_check_time = -math.inf
         context.messenger.serve(ListRounds, self._serve_round_list)
         context.roster_changed.subscribe(self._discard_confirmations)
@@ -106,7 +106,7 @@ class Archive:
             [
                 self.space.run(self._disseminator.held_changed),
                 self.pruner.run(),
-                self._holders.run(),
+                self._replicas.run(),
                 self._copies.run(),
                 self._archive_new_rounds(),
                 self._remove_checked_rounds(),
@@ -130,9 +130,9 @@ class Archive:
         self._drain = ArchiveDrain(
             self._context,
             self._history,
-            self._holders,
+            self._replicas,
             self._disseminator,
-            self._is_left_to_holders,
+            self._is_left_to_replicas,
             skipped,
             self._drain,
         )
@@ -159,36 +159,36 @@ class Archive:
         ], b""
 
     def _discard_confirmations(self) -> None:
-        """They may come from holders that the new roster has removed."""
+        """They may come from replicas that the new roster has removed."""
         self.confirmed_rounds = {}
         self._declined_check_time = -math.inf
 
-    def _select_present_holders(self, round_number: int, is_able: Callable[[int], bool]) -> list[int]:
-        """Every present peer has a new round, so a substitute for an absent holder costs no transfer.
+    def _select_present_replicas(self, round_number: int, is_able: Callable[[int], bool]) -> list[int]:
+        """Every present peer has a new round, so a substitute for an absent replica costs no transfer.
 
         If those are too few, the peers that the latest record enrols follow. Only a further record could list them
         as present, and a full archive commits none.
         """
-        record, roster, is_down = self._context.ledger.record, self._context.roster, self._holders.is_down
+        record, roster, is_down = self._context.ledger.record, self._context.roster, self._replicas.is_down
 
         def select_among(peers: int) -> list[int]:
-            return self._placement.select_holders(
+            return self._placement.select_replicas(
                 round_number, lambda item: has_bit(peers, item) and not is_down(item) and is_able(item)
             )
 
-        holders = select_among(record.live_peers)
-        if (missing_count := get_min_holder_count(roster) - len(holders)) > 0:
-            holders += select_among(roster.bitmap & ~roster.get_electorate(record.round))[:missing_count]
-        return holders
+        replicas = select_among(record.live_peers)
+        if (missing_count := get_min_replica_count(roster) - len(replicas)) > 0:
+            replicas += select_among(roster.bitmap & ~roster.get_electorate(record.round))[:missing_count]
+        return replicas
 
-    def _select_lasting_holders(self, round_number: int, is_able: Callable[[int], bool]) -> list[int]:
-        """An unreachable holder is replaced only after its grace period."""
-        is_lost = self._holders.is_lost
-        return self._placement.select_holders(round_number, lambda item: not is_lost(item) and is_able(item))
+    def _select_lasting_replicas(self, round_number: int, is_able: Callable[[int], bool]) -> list[int]:
+        """An unreachable replica is replaced only after its grace period."""
+        is_lost = self._replicas.is_lost
+        return self._placement.select_replicas(round_number, lambda item: not is_lost(item) and is_able(item))
 
-    def _is_first_holder(self, round_number: int) -> bool:
+    def _is_first_replica(self, round_number: int) -> bool:
         """Disk space is left out, since peers learn of it at different times and must agree on this."""
-        return self._select_present_holders(round_number, lambda _: True)[:1] == [self._context.peer_id]
+        return self._select_present_replicas(round_number, lambda _: True)[:1] == [self._context.peer_id]
 
     def _list_unconfirmed_rounds(self) -> list[int]:
         record = self._context.ledger.record
@@ -209,21 +209,22 @@ class Archive:
             self.confirmed_rounds = {
                 number: None for number in self.confirmed_rounds if not is_archived(body, number)
             }
-            rounds = list(filter(self._is_first_holder, self._list_unconfirmed_rounds()))
-            results = await self._holders.request_copies(
+            rounds = list(filter(self._is_first_replica, self._list_unconfirmed_rounds()))
+            results = await self._replicas.request_copies(
                 rounds[:MAX_ROUNDS_PER_REQUEST],
-                self._select_present_holders,
+                self._select_present_replicas,
                 verified_since=-math.inf,
                 is_urgent=True,
             )
             for number, states in results.items():
-                if len(list_confirmed_holders(states)) == len(states) >= get_min_holder_count(context.roster):
+                min_count = get_min_replica_count(context.roster)
+                if len(list_confirmed_replicas(states)) == len(states) >= min_count:
                     self.confirmed_rounds[number] = None
             if not self.confirmed_rounds.keys().isdisjoint(results):
                 self.confirmed_changed.notify()
             obsolete_rounds = list(filter(self._is_obsolete, self._store.recent_rounds))
             self._unchecked_rounds = unchecked_rounds = list(
-                filter(self._must_check_holders, obsolete_rounds)
+                filter(self._must_check_replicas, obsolete_rounds)
             )
             self._unchecked_changed.notify()
             for round_number in obsolete_rounds:
@@ -234,7 +235,7 @@ class Archive:
                     context.heartbeat_interval * (1 if rounds else REPAIR_HEARTBEATS)
                 )
 
-    def _must_check_holders(self, round_number: int) -> bool:
+    def _must_check_replicas(self, round_number: int) -> bool:
         """Return whether fewer than CHECKING_VOTER_COUNT voters precede this peer on the ring of round_number.
 
         Only those count that have voted in the latest round and were live in round_number, and so should have it.
@@ -264,28 +265,28 @@ class Archive:
 
     async def _secure_min_copies(self, round_number: int) -> bool:
         """Return whether MIN_COPY_COUNT peers have an archive copy now. If needed, archive the round as a new one."""
-        holders = self._holders
-        present = self._select_present_holders(round_number, lambda _: True)
-        assigned = self._placement.select_holders(round_number, lambda _: True)
-        if await holders.has_min_copies(round_number, [item for item in assigned if item in present]):
+        replicas = self._replicas
+        present = self._select_present_replicas(round_number, lambda _: True)
+        assigned = self._placement.select_replicas(round_number, lambda _: True)
+        if await replicas.has_min_copies(round_number, [item for item in assigned if item in present]):
             return True
-        results = await holders.request_copies(
-            [round_number], self._select_present_holders, verified_since=-math.inf, is_urgent=True
+        results = await replicas.request_copies(
+            [round_number], self._select_present_replicas, verified_since=-math.inf, is_urgent=True
         )
-        return len(list_confirmed_holders(results[round_number])) >= MIN_COPY_COUNT
+        return len(list_confirmed_replicas(results[round_number])) >= MIN_COPY_COUNT
 
-    def _is_left_to_holders(self, round_number: int) -> bool:
+    def _is_left_to_replicas(self, round_number: int) -> bool:
         is_recent = round_number > self._disseminator.held_round - RECENT_ROUND_COUNT
         return not is_recent and is_archived(self._context.ledger.record.body, round_number)
 
     def _is_obsolete(self, round_number: int) -> bool:
         """Return whether a copy in rounds/ can be deleted.
 
-        Without quorum contact, or during a recovery, the holders that confirmed the round may all be lost.
+        Without quorum contact, or during a recovery, the replicas that confirmed the round may all be lost.
         """
         return (
-            self._is_left_to_holders(round_number)
-            and self._holders.has_quorum_contact()
+            self._is_left_to_replicas(round_number)
+            and self._replicas.has_quorum_contact()
             and not self._context.is_suspended
             and round_number not in self._store.archived_rounds
             and round_number < self._store.get_published_round()
@@ -298,7 +299,7 @@ class Archive:
         return max(REPAIR_HEARTBEATS * context.heartbeat_interval, context.settings.round_period / 2)
 
     def _list_own_rounds(self) -> list[int]:
-        """The holders of a round that stays unconfirmed may not know where to find it, so every peer offers it."""
+        """The replicas of a round that stays unconfirmed may not know where to find it, so every peer offers it."""
         store, body = self._store, self._context.ledger.record.body
         unarchived_rounds = [
             number
@@ -312,45 +313,45 @@ class Archive:
     async def _repair_old_rounds(self) -> None:
         context = self._context
         while True:
-            # Once a roster has removed a holder, its rounds have fewer copies until they are repaired.
+            # Once a roster has removed a replica, its rounds have fewer copies until they are repaired.
             await context.roster_changed.wait(self.get_repair_interval() * context.rng.uniform(0.5, 1))
-            if self._holders.has_quorum_contact():
-                await self._holders.probe_failing_peers()
-                if underreplicated_rounds := await self._check_holders():
+            if self._replicas.has_quorum_contact():
+                await self._replicas.probe_failing_peers()
+                if underreplicated_rounds := await self._check_replicas():
                     await self._repair_underreplicated_rounds(underreplicated_rounds)
 
     def _list_due_rounds(self) -> list[int]:
         """Each check asks every peer of a lagging site in turn, over the link that its catch-up needs (promise P4)."""
-        context, failing_peers = self._context, self._holders.failing_since
+        context, failing_peers = self._context, self._replicas.failing_since
         if get_time() >= self._declined_check_time:
             self._declined_check_time = get_time() + DECLINED_REPAIR_HEARTBEATS * context.heartbeat_interval
             self._declined_rounds = {}
         live_peers = context.ledger.record.live_peers
         self._declined_rounds = {
-            number: holders
-            for number, holders in self._declined_rounds.items()
+            number: replicas
+            for number, replicas in self._declined_rounds.items()
             if self._copies.has_trusted_files(number)
-            and all(has_bit(live_peers, item) and item not in failing_peers for item in holders)
+            and all(has_bit(live_peers, item) and item not in failing_peers for item in replicas)
         }
         return [number for number in self._list_own_rounds() if number not in self._declined_rounds]
 
-    async def _check_holders(self) -> dict[int, set[int]]:
-        """Have the holders fetch what they lack. Return the holders of each round below MIN_COPY_COUNT copies."""
+    async def _check_replicas(self) -> dict[int, set[int]]:
+        """Have the replicas fetch what they lack. Return the replicas of each round below MIN_COPY_COUNT copies."""
         underreplicated_rounds, surplus_rounds = {}, []
         for rounds in split_rounds(self._list_due_rounds()):
             decliner_counts: dict[int, int] = {}
-            results = await self._holders.request_copies(
-                rounds, self._select_lasting_holders, skips_failing=True, decliner_counts=decliner_counts
+            results = await self._replicas.request_copies(
+                rounds, self._select_lasting_replicas, skips_failing=True, decliner_counts=decliner_counts
             )
             for number, states in results.items():
                 own_copies = [self._context.peer_id] if self._copies.has_trusted_files(number) else []
-                if len(confirmed := {*list_confirmed_holders(states), *own_copies}) < MIN_COPY_COUNT:
+                if len(confirmed := {*list_confirmed_replicas(states), *own_copies}) < MIN_COPY_COUNT:
                     underreplicated_rounds[number] = confirmed
                 elif self._is_surplus(number, states):
                     surplus_rounds.append(number)
                 elif (
                     decliner_counts[number]
-                    > len(list_confirmed_holders(states))
+                    > len(list_confirmed_replicas(states))
                     == self._placement.copy_count
                 ):
                     self._declined_rounds[number] = list(states)
@@ -359,33 +360,33 @@ class Archive:
         return underreplicated_rounds
 
     async def _repair_underreplicated_rounds(self, confirmed: dict[int, set[int]]) -> None:
-        """Add to the confirmed holders of each round only up to MIN_COPY_COUNT, since the others usually return."""
-        holders = self._holders
+        """Add to the confirmed replicas of each round only up to MIN_COPY_COUNT, since the others usually return."""
+        replicas = self._replicas
 
-        def select_holders(round_number: int, is_able: Callable[[int], bool]) -> list[int]:
+        def select_replicas(round_number: int, is_able: Callable[[int], bool]) -> list[int]:
             by_id, kept = self._context.roster.all_by_id, sorted(filter(is_able, confirmed[round_number]))
-            others = self._placement.select_holders(
-                round_number, lambda item: not holders.is_down(item) and is_able(item)
+            others = self._placement.select_replicas(
+                round_number, lambda item: not replicas.is_down(item) and is_able(item)
             )
-            others.sort(key=lambda item: by_id[item].site in {by_id[holder].site for holder in kept})
+            others.sort(key=lambda item: by_id[item].site in {by_id[replica].site for replica in kept})
             return list(dict.fromkeys(kept + others))[:MIN_COPY_COUNT]
 
-        failing_peers = list(holders.failing_since)
-        while any(item in holders.failing_since and not holders.is_down(item) for item in failing_peers):
+        failing_peers = list(replicas.failing_since)
+        while any(item in replicas.failing_since and not replicas.is_down(item) for item in failing_peers):
             await asyncio.sleep(self._context.heartbeat_interval)
-        await holders.probe_failing_peers()
+        await replicas.probe_failing_peers()
         counts = {number: len(peer_ids) for number, peer_ids in confirmed.items()}
         for group in split_rounds(sorted(counts, key=counts.__getitem__)):
-            if holders.has_quorum_contact():
-                await holders.request_copies(
-                    group, select_holders, is_urgent=True, copy_counts=counts, skips_failing=True
+            if replicas.has_quorum_contact():
+                await replicas.request_copies(
+                    group, select_replicas, is_urgent=True, copy_counts=counts, skips_failing=True
                 )
 
     def _is_surplus(self, round_number: int, states: dict[int, CopyState]) -> bool:
         return (
             self._context.peer_id not in states
-            and len(list_confirmed_holders(states)) == self._placement.copy_count
-            and self._is_left_to_holders(round_number)
+            and len(list_confirmed_replicas(states)) == self._placement.copy_count
+            and self._is_left_to_replicas(round_number)
         )
 
     async def _release_surplus_copies(self) -> None:
@@ -400,14 +401,14 @@ class Archive:
                 rounds = await self._release_verified_copies(rounds, start_time)
 
     async def _release_verified_copies(self, rounds: list[int], verified_since: float) -> list[int]:
-        """Delete the rounds that all holders have verified, and return those that some are still verifying."""
+        """Delete the rounds that all replicas have verified, and return those that some are still verifying."""
         results: dict[int, dict[int, CopyState]] = {}
         rounds = list(filter(self._store.has_record, rounds))
 
         async def collect_confirmations() -> list[int]:
             results.update(
-                await self._holders.request_copies(
-                    rounds, self._select_lasting_holders, verified_since=verified_since, skips_failing=True
+                await self._replicas.request_copies(
+                    rounds, self._select_lasting_replicas, verified_since=verified_since, skips_failing=True
                 )
             )
             return [number for number, states in results.items() if self._is_surplus(number, states)]

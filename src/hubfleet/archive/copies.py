@@ -88,7 +88,7 @@ class ArchiveCopies:
 
     @property
     def has_surplus_awaiting_commit(self) -> bool:
-        """Whether the next commit unpins a copy that all its holders have."""
+        """Whether the next commit unpins a copy that all its replicas have."""
         return self._has_inherited_surplus and self._is_awaiting_commit
 
     async def _expire_pins(self) -> None:
@@ -166,7 +166,7 @@ class ArchiveCopies:
         for sender in list(self._leases):
             self.resume_confirming(sender)
         self._pinned.clear()
-        self._released.clear()  # The confirmations may come from holders that are removed now.
+        self._released.clear()  # The confirmations may come from replicas that are removed now.
 
     def stop_confirming(self, sender: int) -> None:
         """Take no further copy and confirm no verification, since sender prepares this peer's removal."""
@@ -198,9 +198,9 @@ class ArchiveCopies:
     async def release_rounds(
         self, rounds: Collection[int], collect_confirmations: Callable[[], Awaitable[list[int]]]
     ) -> None:
-        """Delete those of rounds that collect_confirmations returns, as verified by all other holders.
+        """Delete those of rounds that collect_confirmations returns, as verified by all other replicas.
 
-        A round that this peer confirms meanwhile stays. Peers that disagree on the holders, as after a
+        A round that this peer confirms meanwhile stays. Peers that disagree on the replicas, as after a
         roster change or with low disks, could otherwise each delete on the word of the other.
         """
         latest_round = self._context.ledger.round

@@ -6,12 +6,12 @@ from dataclasses import dataclass
 from itertools import islice
 
 from hubfleet.archive.history import Branch, History
-from hubfleet.archive.placement import MIN_COPY_COUNT, Placement
+from hubfleet.archive.placement import MIN_COPY_COUNT, ReplicaPlacement
 from hubfleet.archive.replicas import (
     MAX_ROUNDS_PER_REQUEST,
-    ArchiveHolders,
+    ArchiveReplicas,
     CopyState,
-    list_confirmed_holders,
+    list_confirmed_replicas,
 )
 from hubfleet.context import PeerContext
 from hubfleet.dissemination.disseminator import ModelDisseminator
@@ -57,27 +57,27 @@ class ArchiveDrain:
         self,
         context: PeerContext,
         history: History,
-        holders: ArchiveHolders,
+        replicas: ArchiveReplicas,
         disseminator: ModelDisseminator,
-        is_left_to_holders: Callable[[int], bool],
+        is_left_to_replicas: Callable[[int], bool],
         skipped: frozenset[int],
         previous: "ArchiveDrain | None",
     ) -> None:
         """previous is this peer's latest attempt, for any change."""
         self._context = context
         self._history = history
-        self._holders = holders
+        self._replicas = replicas
         self._disseminator = disseminator
         self._last_round = -1
         """The latest round that the peers have listed."""
-        self._is_left_to_holders = is_left_to_holders
+        self._is_left_to_replicas = is_left_to_replicas
         self._start_time = self._advance_time = get_time()
         self._work_seconds = 0.0
         # A large archive may need longer than a change stays valid. The verifications of an interrupted attempt
         # count if they are at most twice as old as they would be without the interruption.
         if previous and previous._pending and get_time() - previous._start_time <= 2 * previous._work_seconds:
             self._start_time, self._work_seconds = previous._start_time, previous._work_seconds
-        self._next_placement: Placement | None = None
+        self._next_placement: ReplicaPlacement | None = None
         self._leaving: set[int] = set()
         self._skipped = skipped
         self._unreachable = set(skipped)
@@ -85,11 +85,11 @@ class ArchiveDrain:
         """For each round, the peers that have listed it."""
         self._affected: set[int] = set()
         self._pending: dict[int, None] = {}
-        self._confirmed_holders: dict[int, list[int]] = {}
+        self._confirmed_replicas: dict[int, list[int]] = {}
         """For each affected round that is no longer pending, the staying peers that have verified it."""
         self._verified_sources: dict[int, int] = {}
         """For a pending round, a staying peer that has verified it."""
-        self._failed_holders: set[tuple[int, int]] = set()
+        self._failed_replicas: set[tuple[int, int]] = set()
         """A round and a peer that cannot fetch it from the verified source."""
         self._unavailable: list[int] = []
         self._unplaced: list[int] = []
@@ -111,18 +111,18 @@ class ArchiveDrain:
         unreachable, self._unreachable, self._stored_by = self._unreachable, set(self._skipped), {}
         await self._add_rounds_at_risk(self._get_first_round())
         pinned_by: dict[int, list[int]] = {}
-        holder_ids = sorted(set().union(*self._confirmed_holders.values()) - self._unreachable)
-        await self._list_rounds(holder_ids, self._get_first_round(), pinned_by)
+        replica_ids = sorted(set().union(*self._confirmed_replicas.values()) - self._unreachable)
+        await self._list_rounds(replica_ids, self._get_first_round(), pinned_by)
         outdated = [
             number
-            for number, holders in self._confirmed_holders.items()
-            if len(set(holders).intersection(pinned_by.get(number, ()))) < MIN_COPY_COUNT
+            for number, replicas in self._confirmed_replicas.items()
+            if len(set(replicas).intersection(pinned_by.get(number, ()))) < MIN_COPY_COUNT
         ]
         if unreachable - self._unreachable:
             outdated += self._unavailable + self._unplaced
             self._unavailable, self._unplaced = [], []
         for number in outdated:
-            self._confirmed_holders.pop(number, None)
+            self._confirmed_replicas.pop(number, None)
             self._pending[number] = None
 
     async def advance(self, next_roster: Roster) -> DrainReport:
@@ -130,7 +130,7 @@ class ArchiveDrain:
         roster = self._context.roster
         if self._next_placement is None:
             self._leaving = roster.by_id.keys() - next_roster.by_id.keys()
-            self._next_placement = Placement(next_roster)
+            self._next_placement = ReplicaPlacement(next_roster)
         if self._pending:
             await self._list_rounds(sorted(self._leaving - self._unreachable), self._get_first_round())
         first_round = max(self._last_round + 1, self._get_first_round())
@@ -192,31 +192,31 @@ class ArchiveDrain:
         await run_concurrently(map(ask_peer, peer_ids))
 
     def _list_rounds_at_risk(self, first_round: int) -> list[int]:
-        """Return the rounds with too few copies or no holders yet. An unreachable leaving peer may have any round."""
+        """Return the rounds with too few copies or no replicas yet. An unreachable leaving peer may have any round."""
         has_absent_peer = not self._leaving.isdisjoint(self._unreachable)
         return [
             number
             for number in range(first_round, self._last_round + 1)
             if has_absent_peer
             or len(self._stored_by.get(number, ())) < MIN_COPY_COUNT
-            or not self._is_left_to_holders(number)
+            or not self._is_left_to_replicas(number)
         ]
 
-    def _select_holders(self, round_number: int, is_able: Callable[[int], bool]) -> list[int]:
-        """Prefer the peers that have the round, and among them its holders under the next roster."""
+    def _select_replicas(self, round_number: int, is_able: Callable[[int], bool]) -> list[int]:
+        """Prefer the peers that have the round, and among them its replicas under the next roster."""
 
         def is_available(peer_id: int) -> bool:
             is_staying = peer_id in self._context.roster.by_id and peer_id not in self._leaving
-            has_failed = peer_id in self._unreachable or (round_number, peer_id) in self._failed_holders
+            has_failed = peer_id in self._unreachable or (round_number, peer_id) in self._failed_replicas
             return is_staying and not has_failed and is_able(peer_id)
 
         assert self._next_placement is not None
-        successors = self._next_placement.select_holders(round_number, is_available)
+        successors = self._next_placement.select_replicas(round_number, is_available)
         stored_by = filter(is_available, self._stored_by[round_number])
         # The order of the answers has no effect, so that a resumed attempt finds the earlier verifications.
         ranks = {peer_id: rank for rank, peer_id in enumerate(successors)}
         stored_first = sorted(stored_by, key=lambda peer_id: (ranks.get(peer_id, len(ranks)), peer_id))
-        # The first MIN_COPY_COUNT confirmations count, so that a slow holder delays nothing. The further holders
+        # The first MIN_COPY_COUNT confirmations count, so that a slow replica delays nothing. The further replicas
         # need the round after the change anyway, and with a verified source they leave the leaving peers' links free.
         count = self._next_placement.copy_count if round_number in self._verified_sources else MIN_COPY_COUNT
         return list(dict.fromkeys(stored_first + successors))[: max(count, MIN_COPY_COUNT)]
@@ -225,8 +225,8 @@ class ArchiveDrain:
         # A staying peer that has listed a round is asked to verify it, so a leaving one is the better hint.
         sources = {number: max(self._stored_by[number], key=self._leaving.__contains__) for number in rounds}
         sources |= self._verified_sources
-        results = await self._holders.request_copies(
-            rounds, self._select_holders, verified_since=self._start_time, is_pinned=True, sources=sources
+        results = await self._replicas.request_copies(
+            rounds, self._select_replicas, verified_since=self._start_time, is_pinned=True, sources=sources
         )
         for number, states in results.items():
             self._unreachable.update(item for item, state in states.items() if state == CopyState.UNREACHABLE)
@@ -234,19 +234,19 @@ class ArchiveDrain:
                 self._unplaced.append(number)
             elif set(states.values()) == {CopyState.NO_SOURCE}:
                 self._unavailable.append(number)
-            elif len(list_confirmed_holders(states)) < MIN_COPY_COUNT:
-                self._replace_failed_holders(number, states)
+            elif len(list_confirmed_replicas(states)) < MIN_COPY_COUNT:
+                self._replace_failed_replicas(number, states)
                 continue
             else:
-                self._confirmed_holders[number] = list_confirmed_holders(states)
+                self._confirmed_replicas[number] = list_confirmed_replicas(states)
             del self._pending[number]
             self._verified_sources.pop(number, None)
 
-    def _replace_failed_holders(self, round_number: int, states: dict[int, CopyState]) -> None:
-        """Name a verified source for the other holders, and replace those that cannot fetch from it."""
+    def _replace_failed_replicas(self, round_number: int, states: dict[int, CopyState]) -> None:
+        """Name a verified source for the other replicas, and replace those that cannot fetch from it."""
         failed = [peer_id for peer_id, state in states.items() if state == CopyState.NO_SOURCE]
-        confirmed_holders = list_confirmed_holders(states)
-        if self._verified_sources.get(round_number) in confirmed_holders:
-            self._failed_holders.update((round_number, peer_id) for peer_id in failed)
-        elif confirmed_holders:
-            self._verified_sources[round_number] = confirmed_holders[0]
+        confirmed_replicas = list_confirmed_replicas(states)
+        if self._verified_sources.get(round_number) in confirmed_replicas:
+            self._failed_replicas.update((round_number, peer_id) for peer_id in failed)
+        elif confirmed_replicas:
+            self._verified_sources[round_number] = confirmed_replicas[0]

@@ -11,7 +11,7 @@ from typing import TypeVar
 
 import msgspec
 
-from hubfleet.archive.placement import MIN_COPY_COUNT, Placement
+from hubfleet.archive.placement import MIN_COPY_COUNT, ReplicaPlacement
 from hubfleet.archive.repair_proxy import RepairProxy
 from hubfleet.context import PeerContext
 from hubfleet.dissemination.chunk_server import UPLOAD_SLOT_COUNT
@@ -69,7 +69,7 @@ class History:
         links: Links,
         store: RoundStore,
         disseminator: ModelDisseminator,
-        placement: Placement,
+        placement: ReplicaPlacement,
     ) -> None:
         self._context = context
         self._links = links
@@ -82,7 +82,7 @@ class History:
         self._unresponsive_peers: dict[int, float] = {}
         """The peers that have delayed a search and answered no probe since, and when a search last asked each."""
         # The stated rates may be wrong, and each retry of a repair would use the link that new rounds need.
-        read_for_repair = partial(self._read_from_holder, min_timeout=MAX_CHUNK_SECONDS)
+        read_for_repair = partial(self._read_from_replica, min_timeout=MAX_CHUNK_SECONDS)
         self._repair_proxy = RepairProxy(context, read_for_repair, disseminator.wait_for_download)
         context.messenger.serve(GetCommit, self._serve_commit)
         context.messenger.serve(ConfirmRound, self._serve_confirmation, VERIFY_SLOT_COUNT)
@@ -162,20 +162,20 @@ class History:
             commit = stored.to_commit()
             return commit if commit.round == round_number and not self._store.is_conflicting(commit) else None
 
-        if commits := await self._search_holders(round_number, hints, ask_for_commit, 1):
+        if commits := await self._search_replicas(round_number, hints, ask_for_commit, 1):
             return commits[0]
         self._check_record_retained(round_number)  # It may have been pruned during the search.
         raise UnavailableError(f"no holder of the record of round {round_number} can be reached")
 
-    async def query_record_holder(
+    async def query_record_replica(
         self, round_number: int, request: Message, response_type: type[ResponseT], hints: Sequence[int] = ()
     ) -> ResponseT:
-        """Return the first answer to a request that only a holder of the record accepts. Raises UnavailableError."""
+        """Return the first answer to a request that only a replica of the record accepts. Raises UnavailableError."""
 
         async def ask_peer(peer_id: int) -> ResponseT:
             return (await self.call(peer_id, request, response_type))[0]
 
-        if answers := await self._search_holders(round_number, hints, ask_peer, 1):
+        if answers := await self._search_replicas(round_number, hints, ask_peer, 1):
             return answers[0]
         raise UnavailableError(f"no holder of the record of round {round_number} can be reached")
 
@@ -190,21 +190,21 @@ class History:
         if (model := await self._disseminator.read_model(commit.round, manifest)) is not None:
             return model
         buffer = ModelBuffer(manifest)
-        failed_holders: set[int] = set()  # Reset whenever a chunk arrives.
+        failed_replicas: set[int] = set()  # Reset whenever a chunk arrives.
         while not buffer.is_complete:
-            holder = await self._find_model_holder(commit.round, buffer, hints, failed_holders)
+            replica = await self._find_model_replica(commit.round, buffer, hints, failed_replicas)
             chunks = buffer.chunks
             with contextlib.suppress(OSError):
-                await self._copy_chunks(commit.round, buffer, holder, is_repair)
-            failed_holders = {holder} if buffer.chunks != chunks else {holder, *failed_holders}
+                await self._copy_chunks(commit.round, buffer, replica, is_repair)
+            failed_replicas = {replica} if buffer.chunks != chunks else {replica, *failed_replicas}
         return buffer.data
 
-    async def _find_model_holder(
+    async def _find_model_replica(
         self, round_number: int, buffer: ModelBuffer, hints: Sequence[int], excluded: set[int]
     ) -> int:
-        """Return a holder of the next chunk, a fast one if possible. Raises PrunedError or UnavailableError.
+        """Return a replica of the next chunk, a fast one if possible. Raises PrunedError or UnavailableError.
 
-        The search asks for one byte, since several holders may answer it at once.
+        The search asks for one byte, since several replicas may answer it at once.
         """
         context, manifest = self._context, buffer.manifest
         probe = ReadModel(round_number, manifest.sha256, buffer.chunks.bit_length() * manifest.chunk_size, 1)
@@ -216,10 +216,10 @@ class History:
             return peer_id
 
         is_slow = context.roster.is_slow_source
-        likely = [*hints, *self._select_live_holders(round_number)]
+        likely = [*hints, *self._select_live_replicas(round_number)]
         hints = sorted((peer_id for peer_id in likely if peer_id != context.peer_id), key=is_slow)
-        if holders := await self._search_holders(round_number, hints, ask_for_byte, 1):
-            return min(holders, key=is_slow)
+        if replicas := await self._search_replicas(round_number, hints, ask_for_byte, 1):
+            return min(replicas, key=is_slow)
         self.check_retained(round_number)
         raise UnavailableError(f"no holder of the model of round {round_number} can be reached")
 
@@ -229,40 +229,40 @@ class History:
         uplink_rate = self._context.roster.all_by_id.get(source, member).uplink_bytes_per_second
         return min(uplink_rate, member.downlink_bytes_per_second)
 
-    async def _read_from_holder(self, holder: int, request: ReadModel, min_timeout: float = 0.0) -> Buffer:
-        # Every peer of this site may be reading, and every upload slot of the holder may be taken.
+    async def _read_from_replica(self, replica: int, request: ReadModel, min_timeout: float = 0.0) -> Buffer:
+        # Every peer of this site may be reading, and every upload slot of the replica may be taken.
         reader_count = max(len(self._context.site_peer_ids), UPLOAD_SLOT_COUNT)
-        extra_timeout = max(min_timeout, reader_count * request.size / self.get_link_rate(holder))
-        return (await self.call(holder, request, bool, extra_timeout))[1]
+        extra_timeout = max(min_timeout, reader_count * request.size / self.get_link_rate(replica))
+        return (await self.call(replica, request, bool, extra_timeout))[1]
 
     async def _copy_chunks(
-        self, round_number: int, buffer: ModelBuffer, holder: int, is_repair: bool
+        self, round_number: int, buffer: ModelBuffer, replica: int, is_repair: bool
     ) -> None:
         """Request one chunk at a time until buffer is complete. Raises OSError."""
         context = self._context
-        chunk_seconds = buffer.manifest.chunk_size / self.get_link_rate(holder)
+        chunk_seconds = buffer.manifest.chunk_size / self.get_link_rate(replica)
         while not buffer.is_complete:
             request = buffer.build_request(round_number, buffer.chunks.bit_length(), 1)
             if is_repair:
                 await self._disseminator.wait_for_download()
-                seconds, data = await self._repair_proxy.read_chunk(holder, request)
+                seconds, data = await self._repair_proxy.read_chunk(replica, request)
             else:
-                if not context.is_in_site(holder):
+                if not context.is_in_site(replica):
                     await self._disseminator.wait_for_download(FAST_SOURCE_SECONDS)
-                seconds, data = 0.0, await self._read_from_holder(holder, request)
+                seconds, data = 0.0, await self._read_from_replica(replica, request)
             if not buffer.write(request, data):
-                await self.call(holder, VerifyRound(round_number), bool)
-                raise RefusedError(f"peer {holder} sent a damaged chunk of round {round_number}")
+                await self.call(replica, VerifyRound(round_number), bool)
+                raise RefusedError(f"peer {replica} sent a damaged chunk of round {round_number}")
             # The elapsed time includes any pause of this process, so it needs a bound.
             queue_seconds = min(seconds - chunk_seconds - TARGET_DELAY / 2, context.settings.request_timeout)
             if is_repair and queue_seconds > 0 and not buffer.is_complete:
                 # Without jitter, the repairs on one link would pause and resume in lockstep.
                 await asyncio.sleep(REPAIR_BACKOFF_FACTOR * queue_seconds * context.rng.uniform(0, 2))
 
-    async def find_holders(self, round_number: int) -> list[int]:
+    async def find_replicas(self, round_number: int) -> list[int]:
         """Return peers that verify their copy of round_number now. Raises PrunedError."""
         self.check_retained(round_number)
-        # No other peer can answer for a holder whose reply is retransmitted on a congested link.
+        # No other peer can answer for a replica whose reply is retransmitted on a congested link.
         extra_timeout = self._context.settings.request_timeout + self._store.estimate_hash_seconds()
 
         async def ask_to_verify(peer_id: int) -> int | None:
@@ -271,11 +271,11 @@ class History:
             )
             return peer_id if is_verified else None
 
-        holders = await self._search_holders(
+        replicas = await self._search_replicas(
             round_number, (), ask_to_verify, self._placement.copy_count, extra_timeout
         )
         self.check_retained(round_number)  # It may have been pruned during the search.
-        return holders
+        return replicas
 
     def is_verified(self, round_number: int, verified_since: float) -> bool:
         """Return whether a verification that began at or after verified_since has found the round intact."""
@@ -303,19 +303,19 @@ class History:
                 store.mark_verified(round_number, start_time)
             return commit if not needs_model or store.has_model(round_number, sha256) else None
 
-    def _select_live_holders(self, round_number: int) -> list[int]:
+    def _select_live_replicas(self, round_number: int) -> list[int]:
         live_peers = self._context.ledger.record.live_peers
-        return self._placement.select_holders(round_number, lambda peer_id: has_bit(live_peers, peer_id))
+        return self._placement.select_replicas(round_number, lambda peer_id: has_bit(live_peers, peer_id))
 
     def _iterate_peers(self, round_number: int, hints: Sequence[int]) -> Iterator[int]:
-        """Yield each peer once, the likely holders first."""
+        """Yield each peer once, the likely replicas first."""
         live_peers = self._context.ledger.record.live_peers
         placement = copy.copy(self._placement)  # The roster may change during the search.
         seen: set[int] = set()
         for peer_id in chain(
             hints,
-            self._select_live_holders(round_number),
-            (item for item in placement.iterate_former_holders(round_number) if has_bit(live_peers, item)),
+            self._select_live_replicas(round_number),
+            (item for item in placement.iterate_former_replicas(round_number) if has_bit(live_peers, item)),
             [self._context.peer_id, *self._links.get_peer_ids()],
             (peer_id for peer_id in placement.iterate_peers(round_number) if has_bit(live_peers, peer_id)),
             placement.iterate_peers(round_number),
@@ -324,7 +324,7 @@ class History:
                 seen.add(peer_id)
                 yield peer_id
 
-    async def _search_holders(
+    async def _search_replicas(
         self,
         round_number: int,
         hints: Sequence[int],

@@ -16,7 +16,7 @@ MAX_ENTRY_COUNT = 12
 """Ring entries that one peer serves. The mean is ARCHIVE_COPY_COUNT, so this is 2.4 times the mean: rounds are
 hashed to entries, and the variance of that hash needs the margin to MAX_LOAD_FACTOR."""
 MAX_CANDIDATE_COUNT = 64
-"""Substitutes for unavailable holders come from this many peers after the round's ring entry."""
+"""Substitutes for unavailable replicas come from this many peers after the round's ring entry."""
 _RING_SEED = mix_seed(0, 0)
 
 
@@ -30,8 +30,8 @@ def list_buckets(key: int, bucket_count: int) -> list[int]:
     return buckets
 
 
-def assign_holders(sites: Sequence[str]) -> list[list[int]]:
-    """Return the ring indices of the holders for each entry of a ring whose peers are in sites.
+def assign_replicas(sites: Sequence[str]) -> list[list[int]]:
+    """Return the ring indices of the replicas for each entry of a ring whose peers are in sites.
 
     An entry takes the nearest peers of further sites, and then the nearest others, but no peer that already
     serves MAX_ENTRY_COUNT entries. Every entry gets its k-th site before any entry gets site k + 1, and a peer
@@ -47,9 +47,9 @@ def assign_holders(sites: Sequence[str]) -> list[list[int]]:
     reserved_sites = set(sites) - {largest_site} if is_tight else set()
     for needs_new_site, _ in product((True, False), range(1, ARCHIVE_COPY_COUNT)):
         waiting = {
-            entry: {sites[index] for index in holders} if needs_new_site else set()
-            for entry, holders in enumerate(table)
-            if len(holders) < min(ARCHIVE_COPY_COUNT, size)
+            entry: {sites[index] for index in replicas} if needs_new_site else set()
+            for entry, replicas in enumerate(table)
+            if len(replicas) < min(ARCHIVE_COPY_COUNT, size)
         }  # The sites that each entry cannot use.
         for entry, excluded_sites in waiting.items():
             if len(table[entry]) == 1 and sites[entry] in reserved_sites:
@@ -69,7 +69,7 @@ def assign_holders(sites: Sequence[str]) -> list[list[int]]:
     return table
 
 
-class Placement:
+class ReplicaPlacement:
     """A ring of the enrolled peers, which each round enters at a uniformly hashed peer.
 
     A peer therefore shares all of its rounds with a few ring neighbours, which are cheap to monitor. A position
@@ -86,9 +86,9 @@ class Placement:
         self._first_ring = sorted(range(roster.list_versions()[0].id_count), key=_get_position)
         self._ring = ring = sorted(roster.by_id, key=_get_position)
         self._positions = list(map(_get_position, ring))
-        table = assign_holders([roster.by_id[peer_id].site for peer_id in ring])
-        self._holders = {ring[row[0]]: [ring[index] for index in row] for row in table}
-        self._entry_counts = Counter(chain.from_iterable(self._holders.values()))
+        table = assign_replicas([roster.by_id[peer_id].site for peer_id in ring])
+        self._replicas = {ring[row[0]]: [ring[index] for index in row] for row in table}
+        self._entry_counts = Counter(chain.from_iterable(self._replicas.values()))
 
     def get_share(self, peer_id: int) -> float:
         """Return the expected fraction of all rounds that peer_id holds."""
@@ -98,19 +98,19 @@ class Placement:
         """Yield every peer in ring order, from the entry of round_number."""
         return self._iterate_from(self._get_entry_id(round_number))
 
-    def select_holders(self, round_number: int, is_available: Callable[[int], bool]) -> list[int]:
-        """Return the available holders of round_number, and then a substitute for each of the others."""
+    def select_replicas(self, round_number: int, is_available: Callable[[int], bool]) -> list[int]:
+        """Return the available replicas of round_number, and then a substitute for each of the others."""
         entry_id = self._get_entry_id(round_number)
-        holders = list(filter(is_available, self._holders[entry_id]))
-        if len(holders) == self.copy_count:
-            return holders
+        replicas = list(filter(is_available, self._replicas[entry_id]))
+        if len(replicas) == self.copy_count:
+            return replicas
         nearby = list(filter(is_available, islice(self._iterate_from(entry_id), MAX_CANDIDATE_COUNT)))
         unloaded = [peer_id for peer_id in nearby if not self._is_fully_loaded(peer_id)]
-        in_new_sites = self._iterate_site_firsts(chain(holders, unloaded))
-        return list(dict.fromkeys(chain(holders, in_new_sites, unloaded, nearby)))[: self.copy_count]
+        in_new_sites = self._iterate_site_firsts(chain(replicas, unloaded))
+        return list(dict.fromkeys(chain(replicas, in_new_sites, unloaded, nearby)))[: self.copy_count]
 
-    def iterate_former_holders(self, round_number: int) -> Iterator[int]:
-        """Yield the likely holders under earlier rosters, and under store versions 1 and 2, which had no load limit."""
+    def iterate_former_replicas(self, round_number: int) -> Iterator[int]:
+        """Yield the likely replicas under earlier rosters and under store versions 1 and 2, which had no load limit."""
         for entry_ids in self._iterate_entry_ids(round_number):
             for entry_id in reversed(entry_ids):
                 yield from islice(self._iterate_site_firsts(self._iterate_from(entry_id)), self.copy_count)

@@ -24,9 +24,9 @@ PROXY_RETRY_HEARTBEATS = 30
 
 
 class ReadForRepair(Message, frozen=True):
-    """Answered with the chunk as the payload, and with the seconds that the slowest request to holder took."""
+    """Answered with the chunk as the payload, and with the seconds that the slowest request to replica took."""
 
-    holder: PeerId
+    replica: PeerId
     request: ReadModel
 
 
@@ -34,22 +34,22 @@ class RepairProxy:
     def __init__(
         self,
         context: PeerContext,
-        read_from_holder: Callable[[int, ReadModel], Awaitable[Buffer]],
+        read_from_replica: Callable[[int, ReadModel], Awaitable[Buffer]],
         wait_for_download: Callable[[], Awaitable[None]],
     ) -> None:
         self._context = context
-        self._read_from_holder = read_from_holder
+        self._read_from_replica = read_from_replica
         self._wait_for_download = wait_for_download
         self._start_lock = asyncio.Lock()
         self._retry_times: dict[int, float] = {}
         context.messenger.serve(ReadForRepair, self._serve_read)
 
-    async def read_chunk(self, holder: int, request: ReadModel) -> tuple[float, Buffer]:
+    async def read_chunk(self, replica: int, request: ReadModel) -> tuple[float, Buffer]:
         """Return the answer to ReadForRepair. Raises OSError."""
-        context, message = self._context, ReadForRepair(holder, request)
+        context, message = self._context, ReadForRepair(replica, request)
         gateways = select_gateways(context.site_peer_ids, context.ledger.record.live_peers)
         usable = (item for item in gateways if self._retry_times.get(item, -math.inf) <= get_time())
-        proxy = context.peer_id if context.is_in_site(holder) else next(usable, context.peer_id)
+        proxy = context.peer_id if context.is_in_site(replica) else next(usable, context.peer_id)
         if proxy == context.peer_id:
             return await self._read_pieces(message)
         try:
@@ -57,7 +57,7 @@ class RepairProxy:
                 proxy, message, float, extra_timeout=context.settings.request_timeout
             )
         except OSError:
-            answer = await self._read_pieces(message)  # It raises too if the fault is that of holder.
+            answer = await self._read_pieces(message)  # It raises too if the fault is that of replica.
             self._retry_times[proxy] = get_time() + PROXY_RETRY_HEARTBEATS * context.heartbeat_interval
             return answer
 
@@ -65,7 +65,7 @@ class RepairProxy:
         return await self._read_pieces(message)
 
     async def _read_pieces(self, message: ReadForRepair) -> tuple[float, Buffer]:
-        link, request = self._context.transfer_engine.get_downlink(message.holder), message.request
+        link, request = self._context.transfer_engine.get_downlink(message.replica), message.request
         piece_size, stop = link.request_bytes, request.offset + request.size
 
         async def read_piece(offset: int) -> tuple[float, Buffer]:
@@ -75,7 +75,7 @@ class RepairProxy:
                     await self._wait_for_download()  # Another peer of this site may be importing it.
                     await stack.enter_async_context(link.reserve(piece.size, Priority.ARCHIVE))
                 start_time = get_time()
-                data = await self._read_from_holder(message.holder, piece)
+                data = await self._read_from_replica(message.replica, piece)
                 return get_time() - start_time, data
 
         pieces = await run_concurrently(map(read_piece, range(request.offset, stop, piece_size)))

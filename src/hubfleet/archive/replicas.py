@@ -1,4 +1,4 @@
-"""Asks the holders of rounds to keep their copies, and tracks the outages of those that fail (rule S9)."""
+"""Asks the replicas of rounds to keep their copies, and tracks the outages of those that fail (rule S9)."""
 
 import asyncio
 import enum
@@ -31,7 +31,7 @@ class CopyState(enum.IntEnum):
 
 
 class KeepRounds(Message, frozen=True):
-    """Asks a peer to be an archive holder. Answered with a CopyState for each round.
+    """Asks a peer to be an archive replica. Answered with a CopyState for each round.
 
     The receiver queues whatever it must hash or fetch, so the sender repeats the request for the result.
     """
@@ -46,7 +46,7 @@ class KeepRounds(Message, frozen=True):
     is_urgent: bool = False
     """The work precedes all other work of the archive, and has no pauses."""
     is_pinned: bool = False
-    """Keep the copies until the roster changes, also if it names other holders now."""
+    """Keep the copies until the roster changes, also if it names other replicas now."""
     sources: dict[RoundNumber, PeerId] = msgspec.field(default_factory=dict)
     """A peer that has the round. The default is the sender."""
     copy_counts: dict[RoundNumber, int] = msgspec.field(default_factory=dict)
@@ -57,12 +57,12 @@ class KeepRounds(Message, frozen=True):
         return bool(self.copy_counts)
 
 
-HolderSelector: TypeAlias = Callable[[int, Callable[[int], bool]], list[int]]
-"""Returns the holders of a round among the peers for which the predicate holds."""
+ReplicaSelector: TypeAlias = Callable[[int, Callable[[int], bool]], list[int]]
+"""Returns the replicas of a round among the peers for which the predicate holds."""
 
 
 def compute_grace_period(settings: Settings) -> float:
-    """Return how long a holder may be unreachable before its whole archive is copied to substitutes."""
+    """Return how long a replica may be unreachable before its whole archive is copied to substitutes."""
     round_seconds = max(settings.round_period + settings.collect_timeout, settings.heartbeat_interval)
     return min(MAX_GRACE_SECONDS, GRACE_ROUND_COUNT * round_seconds)
 
@@ -73,11 +73,11 @@ def split_rounds(rounds: list[int]) -> list[list[int]]:
     return [rounds[start : start + MAX_ROUNDS_PER_REQUEST] for start in starts]
 
 
-def list_confirmed_holders(states: Mapping[int, CopyState]) -> list[int]:
+def list_confirmed_replicas(states: Mapping[int, CopyState]) -> list[int]:
     return [peer_id for peer_id, state in states.items() if state == CopyState.KEPT]
 
 
-class ArchiveHolders:
+class ArchiveReplicas:
     def __init__(self, context: PeerContext, history: History, get_quorum_time: Callable[[], float]) -> None:
         """get_quorum_time returns when this peer last heard a quorum."""
         self.failing_since: dict[int, float] = {}
@@ -134,7 +134,7 @@ class ArchiveHolders:
     async def request_copies(
         self,
         rounds: Collection[int],
-        select_holders: HolderSelector,
+        select_replicas: ReplicaSelector,
         *,
         verified_since: float | None = None,
         is_urgent: bool = False,
@@ -144,15 +144,15 @@ class ArchiveHolders:
         skips_failing: bool = False,
         decliner_counts: dict[int, int] | None = None,
     ) -> dict[int, dict[int, CopyState]]:
-        """Ask the holders of at most MAX_ROUNDS_PER_REQUEST rounds, and return the state of each holder's copy.
+        """Ask the replicas of at most MAX_ROUNDS_PER_REQUEST rounds, and return the state of each replica's copy.
 
-        A holder that declines or refuses is replaced by the next one. One that declines is asked again if too
+        A replica that declines or refuses is replaced by the next one. One that declines is asked again if too
         few accept. With skips_failing, the peers in failing_since count as unreachable without a request.
         decliner_counts receives the number of peers that have declined each round.
         """
         states: dict[int, dict[int, CopyState]] = {number: {} for number in rounds}
         decliners: dict[int, set[int]] = {number: set() for number in rounds}
-        holders: dict[int, list[int]] = {}
+        replicas: dict[int, list[int]] = {}
 
         async def ask_peer(peer_id: int, is_required: bool, numbers: list[int]) -> None:
             answer = [CopyState.UNREACHABLE] * len(numbers)
@@ -176,25 +176,25 @@ class ArchiveHolders:
                 else:
                     states[number][peer_id] = state
                 if state in (CopyState.DECLINED, CopyState.REFUSED):
-                    holders.pop(number, None)
+                    replicas.pop(number, None)
 
-        while unplaced_rounds := [number for number in rounds if number not in holders]:
+        while unplaced_rounds := [number for number in rounds if number not in replicas]:
             requests: dict[tuple[int, bool], list[int]] = {}
             for number in unplaced_rounds:
-                holders[number] = _select_accepting_holders(
-                    self._context.roster, number, select_holders, states[number], decliners[number]
+                replicas[number] = _select_accepting_replicas(
+                    self._context.roster, number, select_replicas, states[number], decliners[number]
                 )
-                for peer_id in holders[number]:
+                for peer_id in replicas[number]:
                     if peer_id not in states[number]:
                         requests.setdefault((peer_id, peer_id in decliners[number]), []).append(number)
             await run_concurrently(ask_peer(*key, numbers) for key, numbers in requests.items())
         if decliner_counts is not None:
             decliner_counts.update({number: len(peer_ids) for number, peer_ids in decliners.items()})
-        enrolled = self._context.roster.by_id  # A holder may have been removed since it answered.
+        enrolled = self._context.roster.by_id  # A replica may have been removed since it answered.
         return {
             number: {
                 peer_id: states[number][peer_id] if peer_id in enrolled else CopyState.UNREACHABLE
-                for peer_id in holders[number]
+                for peer_id in replicas[number]
             }
             for number in rounds
         }
@@ -209,26 +209,26 @@ class ArchiveHolders:
         return states if len(states) == len(request.rounds) else None
 
 
-def _select_accepting_holders(
+def _select_accepting_replicas(
     roster: Roster,
     round_number: int,
-    select_holders: HolderSelector,
+    select_replicas: ReplicaSelector,
     states: dict[int, CopyState],
     decliners: set[int],
 ) -> list[int]:
-    """Return holders that have not refused, and as few of decliners as a second site allows."""
+    """Return replicas that have not refused, and as few of decliners as a second site allows."""
 
     def is_able(peer_id: int) -> bool:
         return states.get(peer_id) != CopyState.REFUSED
 
-    able = select_holders(round_number, is_able)
+    able = select_replicas(round_number, is_able)
     if not decliners:
         return able
-    accepting = select_holders(round_number, lambda peer_id: is_able(peer_id) and peer_id not in decliners)
+    accepting = select_replicas(round_number, lambda peer_id: is_able(peer_id) and peer_id not in decliners)
     candidates = list(dict.fromkeys(accepting + able))
-    holders = candidates[: len(able)]
-    if len(sites := {roster.all_by_id[peer_id].site for peer_id in holders}) == 1:
-        holders[-1] = next(
-            (item for item in candidates if roster.all_by_id[item].site not in sites), holders[-1]
+    replicas = candidates[: len(able)]
+    if len(sites := {roster.all_by_id[peer_id].site for peer_id in replicas}) == 1:
+        replicas[-1] = next(
+            (item for item in candidates if roster.all_by_id[item].site not in sites), replicas[-1]
         )
-    return holders
+    return replicas

@@ -12,7 +12,7 @@ from hubfleet.archive.archive import Archive
 from hubfleet.archive.erasure_code import BLOCK_COUNT, REQUIRED_SYMBOL_COUNT, decode_symbols
 from hubfleet.archive.history import History
 from hubfleet.archive.queue import Job, PacedQueue
-from hubfleet.archive.symbol_counter import SymbolSurvey
+from hubfleet.archive.symbol_counter import SymbolCounter
 from hubfleet.archive.symbol_store import SymbolFile, build_seed, decode_file
 from hubfleet.archive.symbol_transfer import RestoreRound, SymbolTransfer
 from hubfleet.context import PeerContext
@@ -46,13 +46,13 @@ class RoundRestorer:
     def __init__(
         self,
         context: PeerContext,
-        survey: SymbolSurvey,
+        counter: SymbolCounter,
         transfer: SymbolTransfer,
         history: History,
         archive: Archive,
     ) -> None:
         self._context = context
-        self._survey = survey
+        self._counter = counter
         self._transfer = transfer
         self._history = history
         self._archive = archive
@@ -78,7 +78,7 @@ class RoundRestorer:
     async def restore_round(self, round_number: int) -> bool:
         """Return False, and do nothing, if a peer has an intact copy. Raises PrunedError or UnavailableError."""
         async with self._lock:
-            if await self._history.find_holders(round_number):
+            if await self._history.find_replicas(round_number):
                 return False
             commit, model = await self._decode_round(round_number)
             await self._archive.space.measure_space()
@@ -96,9 +96,9 @@ class RoundRestorer:
 
     async def _decode_round(self, round_number: int) -> tuple[Commit, bytearray]:
         context = self._context
-        counts = await self._survey.count_symbols(round_number, list_bits(context.ledger.expected_peers))
+        counts = await self._counter.count_symbols(round_number, list_bits(context.ledger.expected_peers))
         if sum(counts.values()) < REQUIRED_SYMBOL_COUNT:
-            counts = await self._survey.count_symbols(round_number, context.roster.by_id)
+            counts = await self._counter.count_symbols(round_number, context.roster.by_id)
         for _ in range(MAX_ATTEMPT_COUNT):
             files = await self._fetch_files(round_number, counts)
             try:

@@ -12,7 +12,7 @@ import math
 from collections.abc import Callable
 from typing import NamedTuple
 
-from hubfleet.archive.placement import ARCHIVE_COPY_COUNT, MAX_CANDIDATE_COUNT, Placement
+from hubfleet.archive.placement import ARCHIVE_COPY_COUNT, MAX_CANDIDATE_COUNT, ReplicaPlacement
 from hubfleet.context import PeerContext
 from hubfleet.ledger.record import EncodedRecord
 from hubfleet.ledger.roster import Roster
@@ -105,14 +105,14 @@ def count_rounds_until_full(
     return max(0, math.floor((free_bytes / round_bytes - working_count) / share))
 
 
-def get_min_holder_count(roster: Roster) -> int:
+def get_min_replica_count(roster: Roster) -> int:
     """Return the confirmations that archive a round. A small fleet may have no more than a quorum running."""
     return min(ARCHIVE_COPY_COUNT, roster.quorum_size)
 
 
 def is_archive_full(roster: Roster, peer_count: int, full_peer_count: int) -> bool:
     """Return whether a further round could not be archived, if full_peer_count of peer_count peers are full."""
-    needed_count = get_min_holder_count(roster)
+    needed_count = get_min_replica_count(roster)
     if len(roster.members) > MAX_CANDIDATE_COUNT:
         needed_count = len(roster.members) * EXPECTED_CANDIDATE_COUNT // MAX_CANDIDATE_COUNT
     return full_peer_count > 0 and peer_count - full_peer_count < needed_count
@@ -144,7 +144,7 @@ class ArchiveSpace:
         self,
         context: PeerContext,
         store: RoundStore,
-        placement: Placement,
+        placement: ReplicaPlacement,
         vector_size: int,
         get_symbol_share: Callable[[], float],
     ) -> None:

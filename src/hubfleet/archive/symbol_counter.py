@@ -54,7 +54,7 @@ class SymbolMargin(msgspec.Struct, frozen=True):
     """See compute_margins. None in a fleet that needs no symbols."""
 
 
-class SymbolSurvey:
+class SymbolCounter:
     def __init__(
         self,
         context: PeerContext,

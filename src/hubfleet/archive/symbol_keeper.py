@@ -1,7 +1,7 @@
 """Makes this peer store its quota of symbols of every retained round (rule S9).
 
 A peer encodes each round that it holds, and deletes its copy only afterwards. For any other round without enough
-symbols, it has a holder encode them. That one refresh covers a missed round, a wiped disk, a damaged file, a new
+symbols, it has a replica encode them. That one refresh covers a missed round, a wiped disk, a damaged file, a new
 member, a smaller roster, and the rounds from before the fleet had symbols.
 """
 
@@ -104,7 +104,7 @@ class SymbolKeeper:
                 await disseminator.held_changed.wait(self._archive.get_repair_interval())
 
     async def _refresh_old_rounds(self) -> None:
-        """The order is random, so that the peers of a fleet do not all ask the holders of one round."""
+        """The order is random, so that the peers of a fleet do not all ask the replicas of one round."""
         context = self._context
         while True:
             await self._removal_announced.wait(

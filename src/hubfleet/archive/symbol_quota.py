@@ -11,7 +11,7 @@ from hubfleet.archive.space import BLOCK_OVERHEAD_BYTES, FILES_PER_ROUND
 from hubfleet.ledger.roster import compute_quorum_size
 
 MIN_MEMBER_COUNT = 2 * ARCHIVE_COPY_COUNT + 1
-"""In a smaller fleet, no minority has all holders of a round."""
+"""In a smaller fleet, no minority has all replicas of a round."""
 TARGET_SYMBOL_COUNT = 2 * REQUIRED_SYMBOL_COUNT
 """What the loss of any minority leaves of new symbols."""
 REFRESH_SYMBOL_COUNT = 1.25 * REQUIRED_SYMBOL_COUNT

@@ -1,4 +1,4 @@
-"""Transfers symbol files: a peer's own for a restoration, or one that a holder encodes for the requester."""
+"""Transfers symbol files: a peer's own for a restoration, or one that a replica encodes for the requester."""
 
 import asyncio
 from typing import Annotated, TypeAlias
@@ -7,7 +7,7 @@ import msgspec
 
 from hubfleet.archive.erasure_code import REQUIRED_SYMBOL_COUNT
 from hubfleet.archive.history import Branch, History
-from hubfleet.archive.placement import Placement
+from hubfleet.archive.placement import ReplicaPlacement
 from hubfleet.archive.queue import PAUSE_FACTOR
 from hubfleet.archive.symbol_store import SymbolStore, encode_file
 from hubfleet.context import PeerContext
@@ -60,7 +60,7 @@ class SymbolTransfer:
         store: RoundStore,
         disseminator: ModelDisseminator,
         history: History,
-        placement: Placement,
+        placement: ReplicaPlacement,
     ) -> None:
         self._context = context
         self._symbols = symbols
@@ -114,20 +114,20 @@ class SymbolTransfer:
         return True, content[request.offset : request.offset + request.size]
 
     async def find_encoder(self, round_number: int) -> int:
-        """Return a peer with round_number, if possible a random holder with a fast link.
+        """Return a peer with round_number, if possible a random replica with a fast link.
 
-        If there is none, have a holder restore the round for a later call. Raises OSError or UnavailableError.
+        If there is none, have a replica restore the round for a later call. Raises OSError or UnavailableError.
         """
         context, branch = self._context, self._history.get_branch(round_number)
         live_peers = context.ledger.expected_peers
-        holders = self._placement.select_holders(round_number, lambda item: has_bit(live_peers, item))
-        context.rng.shuffle(holders)
-        holders.sort(key=lambda item: (not context.is_in_site(item), context.roster.is_slow_source(item)))
+        replicas = self._placement.select_replicas(round_number, lambda item: has_bit(live_peers, item))
+        context.rng.shuffle(replicas)
+        replicas.sort(key=lambda item: (not context.is_in_site(item), context.roster.is_slow_source(item)))
         try:
-            return await self._history.query_record_holder(round_number, FindEncoder(branch), int, holders)
+            return await self._history.query_record_replica(round_number, FindEncoder(branch), int, replicas)
         except UnavailableError:
-            if holders:
-                await self._history.call(context.rng.choice(holders), RestoreRound(branch), bool)
+            if replicas:
+                await self._history.call(context.rng.choice(replicas), RestoreRound(branch), bool)
             raise
 
     async def fetch_file(self, source: int, round_number: int, symbol_count: int = 0) -> bytes:

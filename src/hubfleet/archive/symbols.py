@@ -2,9 +2,9 @@
 
 from hubfleet.archive.archive import Archive
 from hubfleet.archive.history import History
-from hubfleet.archive.placement import Placement
+from hubfleet.archive.placement import ReplicaPlacement
 from hubfleet.archive.restoration import RoundRestorer
-from hubfleet.archive.symbol_counter import SymbolSurvey
+from hubfleet.archive.symbol_counter import SymbolCounter
 from hubfleet.archive.symbol_keeper import SymbolKeeper
 from hubfleet.archive.symbol_store import SymbolStore
 from hubfleet.archive.symbol_transfer import SymbolTransfer
@@ -20,11 +20,11 @@ class Symbols:
         store: RoundStore,
         disseminator: ModelDisseminator,
         history: History,
-        placement: Placement,
+        placement: ReplicaPlacement,
         archive: Archive,
     ) -> None:
         files = SymbolStore(context, store)
         transfer = SymbolTransfer(context, files, store, disseminator, history, placement)
         self.keeper = SymbolKeeper(context, files, transfer, store, disseminator, archive)
-        self.survey = SymbolSurvey(context, files, self.keeper, store, history)
-        self.restorer = RoundRestorer(context, self.survey, transfer, history, archive)
+        self.counter = SymbolCounter(context, files, self.keeper, store, history)
+        self.restorer = RoundRestorer(context, self.counter, transfer, history, archive)

@@ -1,6 +1,6 @@
 """What `init` and `status` say about the growth of the archive."""
 
-from hubfleet.archive.placement import Placement
+from hubfleet.archive.placement import ReplicaPlacement
 from hubfleet.archive.space import BLOCK_OVERHEAD_BYTES, count_rounds_until_full
 from hubfleet.archive.symbol_quota import compute_symbol_share
 from hubfleet.ledger.roster import Roster
@@ -14,7 +14,7 @@ TIME_UNITS = (("years", 365 * 86400), ("days", 86400), ("hours", 3600), ("minute
 def describe_archive_growth(roster: Roster, model_size: int, vector_size: int, free_bytes: int) -> str:
     """free_bytes is that of the machine which runs `init`, since the disks of the boxes are unknown."""
     round_bytes = model_size + RECORD_BYTES_PER_UPDATE * len(roster.members) + BLOCK_OVERHEAD_BYTES
-    share = max(map(Placement(roster).get_share, roster.by_id))
+    share = max(map(ReplicaPlacement(roster).get_share, roster.by_id))
     share += compute_symbol_share(len(roster.members), round_bytes)
     round_count, period = (
         count_rounds_until_full(roster, free_bytes, round_bytes, vector_size, share),

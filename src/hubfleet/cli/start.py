@@ -35,7 +35,7 @@ def start_fleet(
     save_observation(admin, observed)
     if start_status.process_ids:
         _check_epoch_is_unused(admin, observed.newest_roster[0])
-        result = client.found_fleet(sign_start_order(start_status, admin.sign))
+        result = client.bootstrap_fleet(sign_start_order(start_status, admin.sign))
     if as_json:
         print_json(
             {"is_changed": bool(result.founders), "founders": result.founders, "absent": result.absent}

@@ -63,7 +63,7 @@ def _generate_weights() -> Array:
     return np.tile(np.copysign(1 + np.abs(integers / 2.0**31), integers) * WEIGHT_SCALE, 2)
 
 
-class Projector:
+class ChecksumCalculator:
     """Measures and verifies the vectors of one layout. Immutable; every method is blocking and thread-safe."""
 
     def __init__(self, layout: Layout, chunk_size: int) -> None:
@@ -73,21 +73,21 @@ class Projector:
         range_offsets = range(0, size, chunk_size)
         statistic_offsets = [offset for item in statistics for offset in (item.start, item.stop)]
         # A run is a contiguous part of one cell.
-        self._run_offsets = sorted({*range_offsets, *statistic_offsets, layout.wide_size, size})
+        self._run_offsets = sorted({*range_offsets, *statistic_offsets, layout.float64_size, size})
         self._run_cells: list[int] = []
         indexes: dict[tuple[int, bool, bool], int] = {}
         value_counts = np.zeros(len(self._run_offsets))
         for start, stop in pairwise(self._run_offsets):
             range_offset = range_offsets[bisect.bisect_right(range_offsets, start) - 1]
-            is_wide = start < layout.wide_size
+            is_float64 = start < layout.float64_size
             is_statistic = bisect.bisect_right(statistic_offsets, start) % 2 == 1
-            self._run_cells.append(indexes.setdefault((range_offset, is_wide, is_statistic), len(indexes)))
-            value_counts[self._run_cells[-1]] += (stop - start) // (8 if is_wide else 4)
+            self._run_cells.append(indexes.setdefault((range_offset, is_float64, is_statistic), len(indexes)))
+            value_counts[self._run_cells[-1]] += (stop - start) // (8 if is_float64 else 4)
         self.cell_count = len(indexes)
-        self._range_offsets, are_wide, self._are_statistics = map(np.array, zip(*indexes, strict=True))
-        self._relative_errors = np.where(are_wide, FLOAT64_ERROR, FLOAT32_ERROR)
+        self._range_offsets, are_float64, self._are_statistics = map(np.array, zip(*indexes, strict=True))
+        self._relative_errors = np.where(are_float64, FLOAT64_ERROR, FLOAT32_ERROR)
         # Below the smallest normal number the error is absolute, and a processor may flush the value to 0.
-        smallest_products = np.where(are_wide, 2.0**-1022, 2.0**-126 * WEIGHT_SCALE)
+        smallest_products = np.where(are_float64, 2.0**-1022, 2.0**-126 * WEIGHT_SCALE)
         self._absolute_errors = 4 * smallest_products * value_counts[: self.cell_count]
 
     def measure_values(self, arrays: Iterable[tuple[int, Array]]) -> Array:
@@ -97,7 +97,7 @@ class Projector:
             index = 0
             while index < len(values):
                 run = bisect.bisect_right(self._run_offsets, offset) - 1
-                value_size = 8 if offset < self.layout.wide_size else 4
+                value_size = 8 if offset < self.layout.float64_size else 4
                 run_length = (self._run_offsets[run + 1] - offset) // value_size
                 count = min(len(values) - index, run_length, WEIGHT_PERIOD)
                 first_weight = offset // value_size % WEIGHT_PERIOD
@@ -111,8 +111,10 @@ class Projector:
 
     def measure_range(self, offset: int, data: Buffer) -> Array:
         """Return the cells of data, the range of a vector from offset. The cells of its pieces add up to them."""
-        wide, narrow = self.layout.split_range(offset, data)
-        return self.measure_values([(offset, wide), (offset + wide.nbytes, narrow)])
+        float64_section, float32_section = self.layout.split_range(offset, data)
+        return self.measure_values(
+            [(offset, float64_section), (offset + float64_section.nbytes, float32_section)]
+        )
 
     def compute_checksum(self, vector: Buffer) -> Checksum:
         return Checksum.from_cells(self.measure_range(0, vector))

@@ -30,19 +30,21 @@ def quantize(layout: Layout, offset: int, size: int, data_offset: int, data: Buf
     data is the vector from data_offset. It covers the range and MARGIN_BYTES on both sides, where they exist.
     """
     encoding = _Encoding(layout, offset, size)
-    wide, narrow = layout.split_range(offset, memoryview(data)[offset - data_offset :][:size])
+    float64_section, float32_section = layout.split_range(
+        offset, memoryview(data)[offset - data_offset :][:size]
+    )
     result = allocate_buffer(encoding.size)
-    encoded_wide, scales, statistics, codes = encoding.split_parts(result)
-    encoded_wide[:] = wide
-    if len(narrow):
+    encoded_float64, scales, statistics, codes = encoding.split_parts(result)
+    encoded_float64[:] = float64_section
+    if len(float32_section):
         bounds = encoding.group_bounds
         values = np.frombuffer(
-            data, "<f4", bounds[-1] - bounds[0], layout.wide_size + 4 * bounds[0] - data_offset
+            data, "<f4", bounds[-1] - bounds[0], layout.float64_size + 4 * bounds[0] - data_offset
         )
         scales[:] = np.maximum.reduceat(np.abs(values), bounds[:-1] - bounds[0])
-        statistics[:] = narrow[encoding.statistic_indices]
+        statistics[:] = float32_section[encoding.statistic_indices]
         for block, block_scales in encoding.iterate_scales(np.where(scales > 0, scales, 1)):
-            codes[block] = np.rint(narrow[block] / block_scales * _MAX_CODE)
+            codes[block] = np.rint(float32_section[block] / block_scales * _MAX_CODE)
     return result
 
 
@@ -51,18 +53,18 @@ def dequantize(layout: Layout, offset: int, size: int, data: Buffer) -> Buffer:
     encoding = _Encoding(layout, offset, size)
     if len(data) != encoding.size:
         raise ValueError(f"the quantized range has {len(data)} bytes, expected {encoding.size}")
-    encoded_wide, scales, statistics, codes = encoding.split_parts(data)
-    if not all(np.isfinite(values).all() for values in (encoded_wide, scales, statistics)):
+    encoded_float64, scales, statistics, codes = encoding.split_parts(data)
+    if not all(np.isfinite(values).all() for values in (encoded_float64, scales, statistics)):
         raise ValueError("the quantized range contains a NaN or an infinity")
     if codes.min(initial=0) < -_MAX_CODE:
         raise ValueError(f"the quantized range contains a code below {-_MAX_CODE}")
     result = allocate_buffer(size)
-    wide, narrow = layout.split_range(offset, result)
-    wide[:], narrow[:] = encoded_wide, codes
-    narrow /= _MAX_CODE
+    float64_section, float32_section = layout.split_range(offset, result)
+    float64_section[:], float32_section[:] = encoded_float64, codes
+    float32_section /= _MAX_CODE
     for block, block_scales in encoding.iterate_scales(scales):
-        narrow[block] *= block_scales
-    narrow[encoding.statistic_indices] = statistics
+        float32_section[block] *= block_scales
+    float32_section[encoding.statistic_indices] = statistics
     return result
 
 
@@ -70,20 +72,20 @@ class _Encoding:
     """The structure of the encoding of one range. Indices count the values of the float32 section."""
 
     def __init__(self, layout: Layout, offset: int, size: int) -> None:
-        wide_count, narrow_count = layout.count_range_values(offset, size)
-        bounds, start = _list_group_bounds(layout), max(0, offset - layout.wide_size) // 4
+        float64_count, float32_count = layout.count_range_values(offset, size)
+        bounds, start = _list_group_bounds(layout), max(0, offset - layout.float64_size) // 4
         first = int(np.searchsorted(bounds, start, "right")) - 1
-        last = int(np.searchsorted(bounds, start + narrow_count)) if narrow_count else first
+        last = int(np.searchsorted(bounds, start + float32_count)) if float32_count else first
         self.group_bounds = bounds[first : last + 1]
         """Of the whole groups that overlap the range."""
-        self.group_lengths = np.diff(self.group_bounds.clip(start, start + narrow_count))
+        self.group_lengths = np.diff(self.group_bounds.clip(start, start + float32_count))
         """The number of each group's values that are in the range."""
         self.statistic_indices = layout.list_statistic_indices(offset, size)[1]
         self._parts: list[tuple[DType, int]] = [
-            (np.dtype("<f8"), wide_count),
+            (np.dtype("<f8"), float64_count),
             (np.dtype("<f4"), len(self.group_lengths)),
             (np.dtype("<f4"), len(self.statistic_indices)),
-            (np.dtype("i1"), narrow_count),
+            (np.dtype("i1"), float32_count),
         ]
         self.size = sum(dtype.itemsize * length for dtype, length in self._parts)
 
@@ -105,7 +107,7 @@ class _Encoding:
 @functools.lru_cache(maxsize=1)
 def _list_group_bounds(layout: Layout) -> Array:
     """Return the index in the float32 section of each group's start, and of the section's end."""
-    extents = [extent for extent in layout.tensor_ranges.values() if extent.start >= layout.wide_size]
+    extents = [extent for extent in layout.tensor_ranges.values() if extent.start >= layout.float64_size]
     starts = [np.arange(extent.start, extent.stop, 4 * GROUP_LENGTH) for extent in extents]
-    bounds: Array = (np.concatenate([*starts, [layout.vector_size]]) - layout.wide_size) // 4
+    bounds: Array = (np.concatenate([*starts, [layout.vector_size]]) - layout.float64_size) // 4
     return bounds

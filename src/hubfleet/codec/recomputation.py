@@ -26,9 +26,9 @@ class _ReferenceSum:
             start, stop = (max(0, bound - offset) // values.itemsize for bound in (extent.start, extent.stop))
             self._is_statistic[start:stop] = True
         self._has_statistics = bool(self._is_statistic.any())
-        self._is_wide = values.itemsize == 8
+        self._is_float64 = values.itemsize == 8
         self._coefficients: list[tuple[float, float]] = []
-        bound_count = len(values) * self._is_wide
+        bound_count = len(values) * self._is_float64
         self._minimum, self._maximum = np.full(bound_count, np.inf), np.full(bound_count, -np.inf)
 
     def _select(self, parameter_value: float, statistic_value: float) -> Array | float:
@@ -39,12 +39,12 @@ class _ReferenceSum:
     def add_term(self, pair: tuple[float, float], values: Array) -> None:
         self._coefficients.append(pair)
         self._total += np.multiply(values, self._select(*pair), dtype=np.float64)
-        if self._is_wide:
+        if self._is_float64:
             self._total.clip(-arithmetic.FLOAT64_MAX, arithmetic.FLOAT64_MAX, out=self._total)
             self._minimum, self._maximum = np.fmin(self._minimum, values), np.fmax(self._maximum, values)
 
     def matches(self, result: Array) -> bool:
-        if self._is_wide:
+        if self._is_float64:
             distance = self._select(
                 *(abs(math.fsum(item) - 1) for item in zip(*self._coefficients, strict=True))
             )
@@ -67,7 +67,7 @@ def compute_verified_sum(
             for index, values in enumerate(layout.split_range(offset, data)):
                 if len(values):
                     if index not in references:
-                        start = max(offset, layout.wide_size) if index else offset
+                        start = max(offset, layout.float64_size) if index else offset
                         references[index] = _ReferenceSum(layout, start, values)
                     with np.errstate(over="ignore"):
                         references[index].add_term(pair, values)

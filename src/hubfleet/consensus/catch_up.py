@@ -5,7 +5,7 @@ import math
 
 from msgspec.structs import replace
 
-from hubfleet.consensus.model_provider import ModelHolder
+from hubfleet.consensus.model_provider import ModelProvider
 from hubfleet.consensus.quorum_read import QuorumRead
 from hubfleet.consensus.quorum_read_tally import Answer, QuorumReadResult, StoreKind
 from hubfleet.consensus.registry import (
@@ -37,7 +37,7 @@ class Incarnations(Message, frozen=True):
 
 class StartupCatchUp:
     def __init__(
-        self, context: PeerContext, links: Links, state: DurableState, disseminator: ModelHolder
+        self, context: PeerContext, links: Links, state: DurableState, disseminator: ModelProvider
     ) -> None:
         self.quorum_read = QuorumRead(context, links, self._get_answer)
         state.claim_id = derive_claim_id(self.quorum_read.nonce)
@@ -263,8 +263,8 @@ class StartupCatchUp:
 
     def _is_sufficient(self, result: QuorumReadResult) -> bool:
         """Rule S10: a result without a quorum serves only the unused stores of a new fleet."""
-        is_founding = self._state.is_unused and self._context.ledger.round == 0
-        return bool(result.registered) or is_founding
+        is_bootstrapping = self._state.is_unused and self._context.ledger.round == 0
+        return bool(result.registered) or is_bootstrapping
 
     def _is_outdated(self, result: QuorumReadResult) -> bool:
         """Rule S6: a roster after result.roster_version may have committed rounds without any responding peer.

@@ -44,10 +44,10 @@ class Follower:
         """When the open round first opened, or will open."""
         self.commit_time = math.inf
         """When the previous round committed. Infinite while open_time is None."""
-        self.spare_deferral_count = MAX_DEFERRAL_COUNT
+        self.remaining_deferral_count = MAX_DEFERRAL_COUNT
         """How many further rounds in a row may defer their batches for promise P5 without any failover."""
         self.dissemination_seconds: float | None = None
-        """From the draft to the commit of the latest followed round that changed the model or ran out of time."""
+        """From the candidate to the commit of the latest followed round that changed the model or ran out of time."""
         self.highest_ballot_number = 0
         self.heard_peer_count = 0
         """The size of the latest finished liveness check, or of the one in progress if that is larger."""
@@ -61,7 +61,7 @@ class Follower:
         self._records = records
         self._round = context.ledger.round + 1
         self._failure_count = 0
-        self._draft_time = math.inf
+        self._candidate_time = math.inf
         self._connected_time = self._pending_quorum_time = -math.inf
         self._liveness_check_end_time = -math.inf
         self._sequences: dict[object, int] = {}
@@ -185,7 +185,7 @@ class Follower:
         if heartbeat.round != self._round or not roster.by_id.keys() >= {
             heartbeat.coordinator,
             *heartbeat.hubs,
-            *(heartbeat.draft.hubs if heartbeat.draft else ()),
+            *(heartbeat.candidate.hubs if heartbeat.candidate else ()),
         }:
             return
         self.highest_ballot_number = max(self.highest_ballot_number, heartbeat.ballot[0])
@@ -201,7 +201,7 @@ class Follower:
                 self._links.broadcast(Suspicion(followed.ballot, followed.sequence))
             self._failure_count += followed is not None and followed.has_quorum and not self.is_live
             self._tree.start_ballot()
-            self._draft_time = math.inf  # An outage may lie between two ballots.
+            self._candidate_time = math.inf  # An outage may lie between two ballots.
             self._liveness_check_end_time = max(self._liveness_check_end_time, get_time() + 0.9 * interval)
         self._sequences[heartbeat.ballot] = heartbeat.sequence
         if len(self._sequences) > MAX_KNOWN_BALLOT_COUNT:
@@ -209,11 +209,13 @@ class Follower:
         is_routine = heartbeat.has_quorum and get_time() - self.heartbeat_time > 0.75 * interval
         self.heartbeat, self.heartbeat_time = heartbeat, get_time()
         if (
-            heartbeat.draft
-            and heartbeat.draft.delta
-            and not (followed and (followed.ballot, followed.draft) == (heartbeat.ballot, heartbeat.draft))
+            heartbeat.candidate
+            and heartbeat.candidate.delta
+            and not (
+                followed and (followed.ballot, followed.candidate) == (heartbeat.ballot, heartbeat.candidate)
+            )
         ):
-            self._draft_time = self.heartbeat_time
+            self._candidate_time = self.heartbeat_time
         if heartbeat.lost_peers is not None:
             self._links.search.lost_peers = decode_bitmap(heartbeat.lost_peers)
         is_new = self.heartbeat_time < self._liveness_check_end_time
@@ -277,7 +279,7 @@ class Follower:
             self.open_time, self.commit_time = None, math.inf
         self._round = context.ledger.round + 1
         self.heartbeat, self.highest_ballot_number, self._failure_count = None, 0, 0
-        self._draft_time = math.inf
+        self._candidate_time = math.inf
         self._sequences.clear()
         self._votes = VoteTally()
         self._tree.drop_unsent_messages()
@@ -286,18 +288,18 @@ class Follower:
     def _measure_round(self, now: float) -> None:
         """Call at the commit of a followed round, before commit_time changes."""
         has_batches = bool(self._context.ledger.record.body.batches)
-        if self._draft_time <= now and self.is_live:
-            seconds = min(now - self._draft_time, COMMIT_INTERVAL_SECONDS / 2)
-            # An abandoned draft gives only a lower bound.
+        if self._candidate_time <= now and self.is_live:
+            seconds = min(now - self._candidate_time, COMMIT_INTERVAL_SECONDS / 2)
+            # An abandoned candidate delta gives only a lower bound.
             self.dissemination_seconds = max(
                 seconds, 0.0 if has_batches else self.dissemination_seconds or 0.0
             )
         if now - self.commit_time > COMMIT_INTERVAL_SECONDS:
-            self.spare_deferral_count = 0
+            self.remaining_deferral_count = 0
         elif has_batches:
-            self.spare_deferral_count = MAX_DEFERRAL_COUNT
+            self.remaining_deferral_count = MAX_DEFERRAL_COUNT
         elif self.heartbeat and self.heartbeat.late_failover_count:
-            self.spare_deferral_count = max(0, self.spare_deferral_count - 1)
+            self.remaining_deferral_count = max(0, self.remaining_deferral_count - 1)
 
     def _retry_early_heartbeat(self) -> None:
         if self._early_heartbeat and self._early_heartbeat[1].round <= self._round:

@@ -9,7 +9,7 @@ from hubfleet.consensus.paxos import Ballot, Vote, choose_later_vote
 from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.record import Digest, RoundNumber
 from hubfleet.ledger.roster import MAX_PEER_ID, PeerId
-from hubfleet.overlay.plan import Draft, DraftProgress, merge_draft_progress
+from hubfleet.overlay.plan import CandidateDelta, CandidateProgress, merge_progress
 from hubfleet.transport.channel import Message
 
 FLAG_BIT_COUNT = 10
@@ -70,7 +70,7 @@ class Heartbeat(Message, frozen=True):
     open_milliseconds: int
     """Time since the round first opened, negative before it opens."""
     left_milliseconds: int
-    draft: Draft | None = None
+    candidate: CandidateDelta | None = None
     proposal: Digest | None = None
     is_stepping_down: bool = False
     quorum_age_milliseconds: Annotated[int, msgspec.Meta(ge=0)] = 0
@@ -99,7 +99,7 @@ class Heartbeat(Message, frozen=True):
     @property
     def is_closed(self) -> bool:
         """Whether the round is past its collect phase, and waits for the peers' responses."""
-        return bool(self.draft or self.proposal)
+        return bool(self.candidate or self.proposal)
 
     @property
     def coordinator(self) -> int:
@@ -128,14 +128,14 @@ class HeartbeatResponse(Message, frozen=True):
     is_awaited: bool = False
     """A fenced peer can report nothing until this round commits, so it must close soon (promise P4)."""
     notices: tuple[Notice, ...] = ()
-    slow_holders: tuple[tuple[PeerId, PeerId], ...] = ()
-    """Each uploading peer, with a holder that needs a backup by the progress rule.
+    slow_shard_owners: tuple[tuple[PeerId, PeerId], ...] = ()
+    """Each uploading peer, with a shard owner that needs a backup by the progress rule.
 
     A peer that names itself has measured that its site's uplink is too slow for a hub.
     """
     faulty_peers: tuple[PeerId, ...] = ()
     """Peers that a responding peer has recently found to compute or read wrongly."""
-    draft_progress: DraftProgress | None = None
+    candidate_progress: CandidateProgress | None = None
     has_pending_fence: bool = False
     """The fence of a responding peer cannot end before this round commits."""
     commit_milliseconds: Annotated[int, msgspec.Meta(ge=0)] = 0
@@ -156,9 +156,9 @@ def merge_responses(first: HeartbeatResponse, second: HeartbeatResponse) -> Hear
         first.archived_rounds + second.archived_rounds,
         first.is_awaited or second.is_awaited,
         first.notices + second.notices,
-        first.slow_holders + second.slow_holders,
+        first.slow_shard_owners + second.slow_shard_owners,
         first.faulty_peers + second.faulty_peers,
-        merge_draft_progress(first.draft_progress, second.draft_progress),
+        merge_progress(first.candidate_progress, second.candidate_progress),
         first.has_pending_fence or second.has_pending_fence,
         max(first.commit_milliseconds, second.commit_milliseconds),
     )

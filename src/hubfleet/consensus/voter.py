@@ -7,7 +7,7 @@ from collections.abc import Callable, Mapping
 from hubfleet.consensus.catch_up import StartupCatchUp
 from hubfleet.consensus.follower import Follower
 from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag, Heartbeat, HeartbeatResponse, Notice
-from hubfleet.consensus.model_provider import ModelHolder
+from hubfleet.consensus.model_provider import ModelProvider
 from hubfleet.consensus.paxos import Acceptor, Vote
 from hubfleet.consensus.state import DurableState
 from hubfleet.context import PeerContext
@@ -20,9 +20,9 @@ from hubfleet.store.round_store import RECENT_DIRECTORY, RoundStore
 def _get_urgent_fields(response: HeartbeatResponse) -> tuple[object, ...]:
     """Return the fields whose change triggers a response before the next heartbeat."""
     entries = [entry & ~(Flag.PENDING | Flag.UPLOADING | Flag.CURRENT) for entry in response.entries]
-    holders = response.draft_progress.holders if response.draft_progress else ()
+    replicas = response.candidate_progress.replicas if response.candidate_progress else ()
     ballots = response.round, response.ballot, response.higher_ballot
-    return ballots, entries, holders, response.archived_rounds, response.faulty_peers
+    return ballots, entries, replicas, response.archived_rounds, response.faulty_peers
 
 
 class Voter:
@@ -34,14 +34,14 @@ class Voter:
         catch_up: StartupCatchUp,
         records: RecordExchange,
         store: RoundStore,
-        disseminator: ModelHolder,
+        disseminator: ModelProvider,
         *,
         is_disk_full: Callable[[], bool],
         list_archived_rounds: Callable[[], tuple[int, ...]],
         lacks_vector_space: Callable[[], bool],
         list_pending_rounds: Callable[[], list[int]],
         is_uploading: Callable[[], bool],
-        slow_holders: Mapping[int, tuple[int, int]],
+        slow_shard_owners: Mapping[int, tuple[int, int]],
         has_slow_uplink: Callable[[], bool],
     ) -> None:
         self.is_contributing: Callable[[], bool] = lambda: False
@@ -58,7 +58,7 @@ class Voter:
         self._list_archived_rounds = list_archived_rounds
         self._list_pending_rounds = list_pending_rounds
         self._is_uploading = is_uploading
-        self._slow_holders = slow_holders
+        self._slow_shard_owners = slow_shard_owners
         self._has_slow_uplink = has_slow_uplink
         self._durable_acceptor = Acceptor(0)
         """The only acceptor state that a response may show: durable, and past the vote_delay of rule S8."""
@@ -79,7 +79,7 @@ class Voter:
             heartbeat = self._follower.heartbeat
             candidate = self._records.find_candidate(heartbeat.proposal if heartbeat else None)
             if candidate:
-                self._disseminator.set_candidate(candidate)
+                self._disseminator.set_proposal(candidate)
             is_vote_due = heartbeat and not self._has_voted(heartbeat)
             if heartbeat and self._may_accept(heartbeat) and not self._has_promised(heartbeat):
                 await self._promise(heartbeat)
@@ -115,7 +115,7 @@ class Voter:
                 if self._store.has_unreadable_model(record.round, record.body.model.sha256):
                     # No promise is as safe as a fence, and an error on a quorum's disks may still end.
                     # If it does not, a copy from another voter replaces the file.
-                    self._disseminator.set_candidate(record)
+                    self._disseminator.set_proposal(record)
                     self._context.write_failures.record_failure(
                         RECENT_DIRECTORY, "cannot read the voted model"
                     )
@@ -153,8 +153,8 @@ class Voter:
         assert heartbeat is not None
         if heartbeat.proposal:
             self._records.request_candidate(heartbeat.proposal)
-        elif heartbeat.draft:
-            self._disseminator.set_draft(heartbeat.draft, heartbeat.ballot)
+        elif heartbeat.candidate:
+            self._disseminator.set_candidate(heartbeat.candidate, heartbeat.ballot)
         last = self._last_response
         if last is None or (last.round, last.ballot) != (heartbeat.round, heartbeat.ballot):
             # If a promise follows at once, its response also answers the liveness check.
@@ -200,23 +200,23 @@ class Voter:
             archived_rounds=self._list_archived_rounds(),
             is_awaited=self._state.fence is not None and self._state.fence.highest_round == heartbeat.round,
             notices=self.list_notices(),
-            slow_holders=self._list_slow_holders(heartbeat),
+            slow_shard_owners=self._list_slow_shard_owners(heartbeat),
             faulty_peers=self._context.faults.list_faulty_peers(),
-            draft_progress=self._disseminator.get_draft_progress() if heartbeat.draft else None,
+            candidate_progress=self._disseminator.get_candidate_progress() if heartbeat.candidate else None,
             has_pending_fence=self._has_pending_fence(heartbeat),
             commit_milliseconds=math.floor(1000 * max(0.0, get_time() - self._follower.commit_time)),
         )
 
-    def _list_slow_holders(self, heartbeat: Heartbeat) -> tuple[tuple[int, int], ...]:
+    def _list_slow_shard_owners(self, heartbeat: Heartbeat) -> tuple[tuple[int, int], ...]:
         own_id = self._context.peer_id
-        holders = [
-            holder
-            for holder, plan in self._slow_holders.items()
-            if holder != own_id and plan == (heartbeat.round, heartbeat.coordinator)
+        shard_owners = [
+            shard_owner
+            for shard_owner, plan in self._slow_shard_owners.items()
+            if shard_owner != own_id and plan == (heartbeat.round, heartbeat.coordinator)
         ]
         if self._has_slow_uplink():
-            holders.append(own_id)
-        return tuple((own_id, holder) for holder in holders)
+            shard_owners.append(own_id)
+        return tuple((own_id, shard_owner) for shard_owner in shard_owners)
 
     def _has_pending_fence(self, heartbeat: Heartbeat) -> bool:
         fence = self._state.fence

@@ -9,7 +9,7 @@ import msgspec
 
 from hubfleet.aggregation.admission import Submit
 from hubfleet.aggregation.authorship import verify_signatures
-from hubfleet.aggregation.reduction import GetMembers, Members, Shard
+from hubfleet.aggregation.reduction import ReadInputs, RoundInputs, Shard
 from hubfleet.aggregation.transfer import GetIntakeRate
 from hubfleet.components import PeerComponents
 from hubfleet.consensus.messages import Condition, Heartbeat, HeartbeatResponse, Notice
@@ -19,9 +19,9 @@ from hubfleet.coordinator.round_content import RoundContent
 from hubfleet.coordinator.round_timing import RoundTiming
 from hubfleet.ledger.bitmap import encode_bitmap, has_bit, list_bits
 from hubfleet.ledger.record import EncodedRecord, Update, UpdateKey
-from hubfleet.membership.pending_change import ProposeChange, Staging
+from hubfleet.membership.pending_change import PendingRosterChange, ProposeChange
 from hubfleet.overlay.links import SEARCH_HEARTBEATS
-from hubfleet.overlay.plan import Draft
+from hubfleet.overlay.plan import CandidateDelta
 from hubfleet.runtime.buffers import compute_message_digest
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.transport.channel import RefusedError
@@ -54,18 +54,18 @@ class Coordinator:
         timing = RoundTiming(
             context.ledger,
             context.settings,
-            vector_store.geometry.vector_size,
+            vector_store.chunk_layout.vector_size,
             open_time,
             follower.commit_time,
             follower.dissemination_seconds,
-            follower.spare_deferral_count,
+            follower.remaining_deferral_count,
         )
         self.round = Round(
             ballot,
             previous,
             timing,
-            vector_store.geometry,
-            vector_store.projector,
+            vector_store.chunk_layout,
+            vector_store.calculator,
             self._extend_hubs,
             context.rng,
             follower.timeout,
@@ -94,8 +94,8 @@ class Coordinator:
             if hub != context.peer_id:
                 context.tasks.spawn(self._probe_hub(hub))
         monitors = [context.tasks.spawn(self._monitor_hubs())]
-        if self._previous and self._previous.draft:
-            monitors.append(context.tasks.spawn(self._fetch_members(self._previous.draft)))
+        if self._previous and self._previous.candidate:
+            monitors.append(context.tasks.spawn(self._fetch_inputs(self._previous.candidate)))
         try:
             while context.ledger is self._ledger:
                 for action in self.round.advance(get_time(), components.catch_up.is_voter):
@@ -152,14 +152,14 @@ class Coordinator:
         if await is_refusing_connections(self._context.messenger, hub):
             self.round.assignment.unreachable_peers |= 1 << hub
 
-    async def _query_hub(self, hub: int, plan_id: int) -> Members | None:
+    async def _query_hub(self, hub: int, plan_id: int) -> RoundInputs | None:
         try:
-            members: Members | None
-            members, _ = await self._context.messenger.call(hub, GetMembers(plan_id), Members | None)  # type: ignore[arg-type]
+            inputs: RoundInputs | None
+            inputs, _ = await self._context.messenger.call(hub, ReadInputs(plan_id), RoundInputs | None)  # type: ignore[arg-type]
         except OSError:
             return None
         self.round.liveness.add_live_peer(hub, get_time())
-        return members
+        return inputs
 
     async def _monitor_hubs(self) -> None:
         """A response passes through several peers, any of which may stall. So a late hub is asked directly."""
@@ -181,13 +181,13 @@ class Coordinator:
         self.round.assignment.add_intake_rate(hub, rate)
         self.changed.notify()
 
-    async def _fetch_members(self, draft: Draft) -> None:
-        """The hubs' uplinks may be full of that draft, so one timeout does not show that it is lost."""
+    async def _fetch_inputs(self, candidate: CandidateDelta) -> None:
+        """The hubs' uplinks may be full of that candidate delta, so one timeout does not show that it is lost."""
         while self.round.phase <= Phase.COLLECT:
-            for hub in sorted(draft.shards, key=lambda item: item != self._context.peer_id):
-                members = await self._query_hub(hub, draft.plan_id)
-                if members and compute_message_digest(members) == draft.members_digest:
-                    self.round.on_earlier_draft(draft, members, get_time())
+            for hub in sorted(candidate.shards, key=lambda item: item != self._context.peer_id):
+                inputs = await self._query_hub(hub, candidate.plan_id)
+                if inputs and compute_message_digest(inputs) == candidate.inputs_digest:
+                    self.round.on_earlier_candidate(candidate, inputs, get_time())
                     self.changed.notify()
                     return
             await asyncio.sleep(self._context.heartbeat_interval)
@@ -200,7 +200,7 @@ class Coordinator:
             return [peer_id for peer_id in peer_ids if has_bit(live_peers, peer_id)]
 
         is_correct = await self._components.cross_checker.check_round(
-            content.check_request, content.inputs, content.content, list_peers
+            content.check_request, content.inputs, content.spec, list_peers
         )
         self.round.on_content_checked(content, is_correct, get_time())
         self.changed.notify()
@@ -234,9 +234,9 @@ class Coordinator:
     async def on_submit(self, request: Submit) -> list[UpdateKey]:
         context, vector_store, manifest = self._context, self._components.vector_store, request.manifest
         self.round.check_collecting(request.plan_id)
-        if not manifest.norms or not vector_store.projector.is_well_formed(manifest.checksum):
+        if not manifest.norms or not vector_store.calculator.is_well_formed(manifest.checksum):
             raise RefusedError("the batch has no norms or no valid checksum")
-        if not vector_store.geometry.is_valid_placement(request.placement):
+        if not vector_store.chunk_layout.is_valid_shard_map(request.shard_map):
             raise RefusedError("the placement of the batch does not fit the vector")
         # 4,000 signatures take a second, and the event loop is also a hub's. Concurrent verifications
         # would contend for the GIL, and occupy the threads that write the chunks.
@@ -262,13 +262,14 @@ class Coordinator:
             raise RefusedError(str(error)) from error
         if request.round != ledger.round + 1 or roster.timeline != ledger.roster.timeline:
             raise RefusedError(f"the change cannot be proposed in round {ledger.round + 1}")
-        staging = Staging(request.change, ledger.roster, roster, self.round.liveness)
+        pending_change = PendingRosterChange(request.change, ledger.roster, roster, self.round.liveness)
         await self.changed.wait_until(
-            lambda: staging.has_live_quorum(get_time()) or not self._is_running, context.heartbeat_interval
+            lambda: pending_change.has_live_quorum(get_time()) or not self._is_running,
+            context.heartbeat_interval,
         )
         self._check_running()
         self.changed.notify()
-        return self.round.on_change(request, staging, get_time())
+        return self.round.on_change(request, pending_change, get_time())
 
     def _check_running(self) -> None:
         if not self._is_running:

@@ -79,14 +79,14 @@ class HubAssignment:
     def mark_slow(self, peer_id: int) -> None:
         self.slow_peers |= self.get_site_peers(peer_id)
 
-    def add_slow_report(self, sender: int, holder: int) -> None:
+    def add_slow_report(self, sender: int, shard_owner: int) -> None:
         if sender not in self._roster.by_id:
             return
-        if sender == holder:
+        if sender == shard_owner:
             if not has_bit(self._slow_uplink_peers, sender):
                 self._slow_uplink_peers |= make_bitmap(self._roster.by_site[self._roster.by_id[sender].site])
-        elif holder in self.hubs:
-            self._reporting_sites[holder].add(self._roster.by_id[sender].site)
+        elif shard_owner in self.hubs:
+            self._reporting_sites[shard_owner].add(self._roster.by_id[sender].site)
 
     def list_reported_hubs(self) -> list[int]:
         return [
@@ -124,8 +124,8 @@ class HubAssignment:
         and the last dissemination must have been fast. Every uplink may have slowed down since, so this can only be
         the first backup of a round.
         """
-        holders = (*self.hubs, *timing.ledger.record.body.hubs)
-        slow_hub = next((hub for hub in holders if has_bit(self._slow_uplink_peers, hub)), None)
+        shard_owners = (*self.hubs, *timing.ledger.record.body.hubs)
+        slow_hub = next((hub for hub in shard_owners if has_bit(self._slow_uplink_peers, hub)), None)
         if slow_hub is None or self.slow_peers:
             return 0
         has_fast_quorum = self._roster.is_quorum(self.get_candidates(now) & ~self._slow_uplink_peers)
@@ -190,5 +190,5 @@ class HubAssignment:
         if lost := [self._roster.get_name(hub) for hub in previous if hub not in self.hubs]:
             added = [self._roster.get_name(hub) for hub in self.hubs if hub not in previous]
             logger.info("replacing hubs %s by %s", lost, added)
-        # An upload in progress may have a former hub among slow_peers as its holder.
+        # An upload in progress may have a former hub among slow_peers as its shard owner.
         self.excluded_peers = (self.excluded_peers | peers | self.slow_peers) & ~make_bitmap(self.hubs)

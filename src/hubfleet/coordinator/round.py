@@ -5,18 +5,18 @@
        +---------------------------------+-----------+
 
 PREPARE      Paxos phase 1. If a promise reports a vote, that record goes straight to ACCEPT.
-             Otherwise the draft of an earlier ballot goes on, if a hub has told its members.
-COLLECT      Sites submit their batches, until all have or the close time has come. That fixes the members.
+             Otherwise the candidate delta of an earlier ballot goes on, if a hub has told its inputs.
+COLLECT      Sites submit their batches, until all have or the close time has come. That fixes the inputs.
 REDUCE       A second peer confirms the weights, the limits and the metrics.
-             Then each hub computes its shard of the delta, and returns the digests. Together they are the draft.
+             Then each hub computes its shard of the delta, and returns the digests, which form the candidate delta.
 DISSEMINATE  Peers fetch the delta, add it to the parent, store the model, and report its hash.
 ACCEPT       Paxos phase 2, for the model that a quorum has reported. No vote can bind a round to a model
              that only a slow or a faulty peer has.
 
 Failover is one transition, back to COLLECT under a new plan, which excludes a peer that is lost, has failed, or
-needs a backup by the progress rule. The sites send only that peer's chunks again. An earlier draft keeps
+needs a backup by the progress rule. The sites send only that peer's chunks again. An earlier candidate keeps
 spreading meanwhile, and wins if a quorum reports it first. If failovers or slow links use up the time of
-promise P5, the round closes without batches, and their holders keep the chunks for the next round.
+promise P5, the round closes without batches, and their shard owners keep the chunks for the next round.
 """
 
 import bisect
@@ -29,11 +29,11 @@ from typing import TypeAlias
 
 from hubfleet.aggregation.admission import BatchAdmission, Submit
 from hubfleet.aggregation.limits import Limits
-from hubfleet.aggregation.manifest import Geometry, Placement
-from hubfleet.aggregation.reduction import Members, ReduceShard, Shard
+from hubfleet.aggregation.manifest import ChunkLayout, ShardMap
+from hubfleet.aggregation.reduction import ReduceShard, RoundInputs, Shard
 from hubfleet.archive.progress import compute_progress
 from hubfleet.archive.space import is_archive_full
-from hubfleet.codec.checksum import Projector
+from hubfleet.codec.checksum import ChecksumCalculator
 from hubfleet.consensus.liveness import FreshSet, LivenessTracker
 from hubfleet.consensus.messages import Flag, Heartbeat, HeartbeatResponse, select_flagged
 from hubfleet.consensus.paxos import Ballot, PromiseTally
@@ -42,8 +42,8 @@ from hubfleet.coordinator.round_content import RoundContent
 from hubfleet.coordinator.round_timing import RoundTiming
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, has_bit, make_bitmap
 from hubfleet.ledger.record import LOST_REASON, EncodedRecord, Rejection, Update, UpdateKey
-from hubfleet.membership.pending_change import ProposeChange, Staging
-from hubfleet.overlay.plan import PHASE_ONE_HEARTBEATS, Draft, DraftProgress, DraftResult
+from hubfleet.membership.pending_change import PendingRosterChange, ProposeChange
+from hubfleet.overlay.plan import PHASE_ONE_HEARTBEATS, CandidateDelta, CandidateProgress, CandidateResult
 from hubfleet.transport.channel import RefusedError
 from hubfleet.transport.progress import Progress
 
@@ -65,7 +65,7 @@ class Phase(enum.IntEnum):
 
 class Outcome(enum.Enum):
     ENDED = enum.auto()  # The round committed, or a stronger coordinator took over.
-    OUTBID = enum.auto()  # A quorum of this roster or the next needs peers that promised a higher ballot.
+    PREEMPTED = enum.auto()  # A quorum of this roster or the next needs peers that promised a higher ballot.
     STEPPED_DOWN = enum.auto()
 
 
@@ -99,8 +99,8 @@ class Round:
         ballot: Ballot,
         previous: Heartbeat | None,
         timing: RoundTiming,
-        geometry: Geometry,
-        projector: Projector,
+        chunk_layout: ChunkLayout,
+        calculator: ChecksumCalculator,
         extend_hubs: ExtendHubs,
         rng: random.Random,
         failure_timeout: float,
@@ -114,7 +114,7 @@ class Round:
         """False from when a change raises the ballot until it is refused, so it restarts the round once (rule S5)."""
         self.liveness = LivenessTracker(failure_timeout)
         self.assignment = HubAssignment(timing, ballot[2], self.liveness, previous, extend_hubs, now)
-        self.admission = BatchAdmission(timing.ledger, projector.layout)
+        self.admission = BatchAdmission(timing.ledger, calculator.layout)
         self.voters = 0
         self.lost_updates: dict[UpdateKey, Update] = {}
         """Those that their owners have reported. The proposal rejects them."""
@@ -125,8 +125,8 @@ class Round:
         self._timing = timing
         self._ledger = ledger = timing.ledger
         self._roster, self._settings = ledger.roster, timing.settings
-        self._geometry = geometry
-        self._projector = projector
+        self._chunk_layout = chunk_layout
+        self._calculator = calculator
         self._rng = rng
         self._failure_timeout = failure_timeout
         self._start_time = self._phase_time = self._quorum_time = self._progress_time = now
@@ -134,27 +134,27 @@ class Round:
         self._heartbeat: Heartbeat | None = None
         self._next_heartbeat_time = -math.inf
         self._promises = PromiseTally(ledger.roster)
-        self._is_outbid = self._needs_higher_ballot = False
+        self._is_preempted = self._needs_higher_ballot = False
         self._has_pending_fence = False
         """A fence waited for this round before it opened, which a full archive prevents."""
         self._archived_rounds: set[int] = set()
-        self._staging: Staging | None = None
+        self._pending_change: PendingRosterChange | None = None
         self._plan_id = 0
-        self._placements: dict[bytes, Placement] = {}
-        self._holders = 0
-        """Bitmap of the peers in _placements."""
+        self._shard_maps: dict[bytes, ShardMap] = {}
+        self._shard_owners = 0
+        """Bitmap of the peers in _shard_maps."""
         self._upload_times: list[float] = []
         """Sorted."""
         self._on_time = ledger.expected_peers
         self._content: RoundContent | None = None
         """Of the latest close."""
-        self._member_ids: frozenset[bytes] | None = None
+        self._input_ids: frozenset[bytes] | None = None
         self._shard_progress: dict[int, Progress] = {}
-        self._draft: tuple[Draft, Members] | None = None
-        self._draft_time = now
+        self._candidate: tuple[CandidateDelta, RoundInputs] | None = None
+        self._candidate_time = now
         self._exported_chunks = FreshSet(failure_timeout)
-        self._results: dict[DraftResult, int] = {}
-        """The bitmap of the peers that have reported each result of _draft."""
+        self._results: dict[CandidateResult, int] = {}
+        """The bitmap of the peers that have reported each result of _candidate."""
         self._proposal: bytes | None = None
 
     # Events
@@ -167,7 +167,7 @@ class Round:
         self._archived_rounds.update(response.archived_rounds)
         self._has_pending_fence |= response.has_pending_fence and self.phase == Phase.PREPARE
         if response.higher_ballot:
-            self._is_outbid = True
+            self._is_preempted = True
             self.highest_ballot_number = max(self.highest_ballot_number, response.higher_ballot[0])
         if response.is_awaited and self._plan_id:
             self._close_by(now + self._settings.request_timeout)
@@ -175,37 +175,37 @@ class Round:
             self._timing.open_time = min(self._timing.open_time, now - response.open_milliseconds / 1000)
             commit_time = now - response.commit_milliseconds / 1000
             self._timing.commit_time = min(self._timing.commit_time, commit_time)
-        for sender, holder in response.slow_holders:
-            self.assignment.add_slow_report(sender, holder)
-        if response.draft_progress:
-            self._add_draft_progress(response.draft_progress, now)
+        for sender, shard_owner in response.slow_shard_owners:
+            self.assignment.add_slow_report(sender, shard_owner)
+        if response.candidate_progress:
+            self._add_candidate_progress(response.candidate_progress, now)
         if new_voters := select_flagged(response.entries, Flag.VOTED) & ~self.voters:
             self.voters |= new_voters
             self._progress_time = now
 
-    def _add_draft_progress(self, progress: DraftProgress, now: float) -> None:
-        if self._draft is None or progress.draft_id != self._draft[0].id:
+    def _add_candidate_progress(self, progress: CandidateProgress, now: float) -> None:
+        if self._candidate is None or progress.candidate_id != self._candidate[0].id:
             return
         self._exported_chunks.add(decode_bitmap(progress.exported_chunks), now)
         known = dict(self._results)
-        for result, peer_ids in progress.holders:
+        for result, peer_ids in progress.replicas:
             self._results[result] = known.get(result, 0) | make_bitmap(peer_ids)
         if progress.is_advancing or self._results != known:
             self._progress_time = now
 
-    def on_earlier_draft(self, draft: Draft, members: Members, now: float) -> None:
-        """Go on with the draft of an earlier ballot, unless this one has closed the round itself."""
+    def on_earlier_candidate(self, candidate: CandidateDelta, inputs: RoundInputs, now: float) -> None:
+        """Go on with the candidate delta of an earlier ballot, unless this one has closed the round itself."""
         try:
             self._ledger.build_record(
-                self._ledger.record.body.model, batches=members.batches, rejections=members.rejections
+                self._ledger.record.body.model, batches=inputs.batches, rejections=inputs.rejections
             )
         except ValueError:
             return
-        if self.phase <= Phase.COLLECT and self._content is None and members.plan_id == draft.plan_id:
-            self._draft, self._draft_time, self._member_ids = (
-                (draft, members),
+        if self.phase <= Phase.COLLECT and self._content is None and inputs.plan_id == candidate.plan_id:
+            self._candidate, self._candidate_time, self._input_ids = (
+                (candidate, inputs),
                 now,
-                frozenset(members.submitted_ids),
+                frozenset(inputs.submitted_ids),
             )
 
     def check_collecting(self, plan_id: int) -> None:
@@ -216,8 +216,8 @@ class Round:
         """The caller has verified the request. Return the keys that keep it out, if any. Raises RefusedError."""
         self.check_collecting(request.plan_id)
         if not (conflicts := self.admission.add(request.manifest)):
-            self._placements[request.manifest.id], self._timing.submit_time = request.placement, now
-            self._holders |= make_bitmap(holder for holder, _ in request.placement)
+            self._shard_maps[request.manifest.id], self._timing.submit_time = request.shard_map, now
+            self._shard_owners |= make_bitmap(shard_owner for shard_owner, _ in request.shard_map)
             bisect.insort(self._upload_times, request.upload_seconds)
             self._timing.typical_upload_seconds = self._upload_times[(len(self._upload_times) - 1) // 2]
         return conflicts
@@ -240,18 +240,18 @@ class Round:
             self._shard_progress[hub].set_remaining_count(0, now)
             self._progress_time = now
         else:
-            holder = (
+            shard_owner = (
                 0
-                if shard.failed_holder is None
-                else self._content.get_holders(hub) & 1 << shard.failed_holder
+                if shard.failed_shard_owner is None
+                else self._content.get_shard_owners(hub) & 1 << shard.failed_shard_owner
             )
-            self.assignment.failed_peers |= holder or 1 << hub
+            self.assignment.failed_peers |= shard_owner or 1 << hub
 
-    def on_change(self, request: ProposeChange, staging: Staging, now: float) -> int:
+    def on_change(self, request: ProposeChange, pending_change: PendingRosterChange, now: float) -> int:
         """Return the number of live voters in the new roster, and accept the change if they are a quorum."""
         is_closing = self._timing.early_close_time < math.inf
-        if not staging.has_live_quorum(now):
-            if self._is_outbid and self.may_raise_ballot:
+        if not pending_change.has_live_quorum(now):
+            if self._is_preempted and self.may_raise_ballot:
                 # Phase 1 is repeated above the ballots that peers promised during a partition.
                 if self.phase <= Phase.COLLECT and not is_closing:
                     self._needs_higher_ballot, self.may_raise_ballot = True, False
@@ -260,7 +260,7 @@ class Round:
                 raise RefusedError("the liveness check is not over")
             self.may_raise_ballot = True
             needs_early_close = self.phase == Phase.PREPARE or is_closing
-            if self._has_pending_fence and needs_early_close and staging.has_healthy_quorum(now):
+            if self._has_pending_fence and needs_early_close and pending_change.has_healthy_quorum(now):
                 self._close_by(now + self._settings.heartbeat_interval)
                 raise RefusedError(
                     f"the change needs fenced members, which wait for round {request.round}; "
@@ -268,14 +268,14 @@ class Round:
                 )
             if request.was_offered:
                 self._close_by(now + self._settings.heartbeat_interval)
-        elif self._staging and self._staging.change != request.change:
+        elif self._pending_change and self._pending_change.change != request.change:
             raise RefusedError("another change is being committed")
-        elif not self._staging and not request.is_probe:
+        elif not self._pending_change and not request.is_probe:
             if self.phase == Phase.ACCEPT:
                 raise RefusedError(f"round {request.round} is already being decided")
-            self._staging = staging
+            self._pending_change = pending_change
             self._close_by(now + self._settings.heartbeat_interval)
-        return staging.get_live(now).bit_count()
+        return pending_change.get_live(now).bit_count()
 
     def _has_all_promises(self, now: float) -> bool:
         """Return whether a peer without a promise can be taken as down. A promise waits for an fsync."""
@@ -296,8 +296,8 @@ class Round:
         """Call after any event, and at get_wake_time. After an Outcome the object must not be used."""
         if self.phase == Phase.PREPARE:
             self._advance_prepare(now)
-        if self._draft and self.phase != Phase.ACCEPT:
-            self._propose_reported_model(*self._draft, now)
+        if self._candidate and self.phase != Phase.ACCEPT:
+            self._propose_reported_model(*self._candidate, now)
         if Phase.PREPARE < self.phase < Phase.ACCEPT:
             self._replace_workers(now)
             if self._should_defer_batches(now):
@@ -307,7 +307,7 @@ class Round:
         if self.phase == Phase.REDUCE:
             self._advance_reduce(now)
         outcome = self._check_leadership(now) if is_voter else Outcome.STEPPED_DOWN
-        if outcome != Outcome.OUTBID:
+        if outcome != Outcome.PREEMPTED:
             self._add_heartbeat(now, is_stepping_down=outcome is not None)
         actions, self._actions = self._actions, []
         return [*actions, outcome] if outcome else actions
@@ -337,9 +337,9 @@ class Round:
             self._proposal = vote.record_hash
             self._enter_phase(Phase.ACCEPT, now)
             return
-        if self._draft:
-            self._plan_id = self._draft[0].plan_id
-            self._start_dissemination(*self._draft, now)
+        if self._candidate:
+            self._plan_id = self._candidate[0].plan_id
+            self._start_dissemination(*self._candidate, now)
             return
         # The first plan releases the syncs of updates, which would delay the remaining promises.
         is_early = now - self._start_time < PHASE_ONE_HEARTBEATS * self._settings.heartbeat_interval
@@ -354,11 +354,11 @@ class Round:
         return is_archive_full(self._roster, healthy.bit_count(), (healthy & self.liveness.full).bit_count())
 
     def _start_plan(self, now: float) -> None:
-        """Forget all submissions. The senders repeat them once their holders have confirmed the chunks."""
+        """Forget all submissions. The senders repeat them once their shard owners have confirmed the chunks."""
         hubs = self.assignment.hubs
         self._plan_id = 1 + self._rng.getrandbits(31)
         self._reset_admission()
-        self._placements, self._holders = {}, 0
+        self._shard_maps, self._shard_owners = {}, 0
         if self.phase != Phase.PREPARE:  # An early close also waits for the senders.
             self._timing.early_close_time = max(
                 self._timing.early_close_time, now + self._settings.request_timeout
@@ -377,11 +377,11 @@ class Round:
         self._enter_phase(Phase.COLLECT, now)
 
     def _reset_admission(self) -> None:
-        self.admission = BatchAdmission(self._ledger, self._projector.layout, self.admission.separated_peers)
+        self.admission = BatchAdmission(self._ledger, self._calculator.layout, self.admission.separated_peers)
 
     def _replace_workers(self, now: float) -> None:
         assignment, hubs, timing = self.assignment, self.assignment.hubs, self._timing
-        workers = make_bitmap([*hubs, *self._shard_progress]) | self._holders
+        workers = make_bitmap([*hubs, *self._shard_progress]) | self._shard_owners
         estimated_seconds = timing.estimate_shard_seconds(hubs)
         if self.phase == Phase.DISSEMINATE:
             for hub, count in self._count_unexported_chunks(now).items():
@@ -392,7 +392,7 @@ class Round:
                     hub for hub, item in self._shard_progress.items() if item.remaining_count
                 )
         assignment.mark_slow_receivers(timing, now)
-        if self.phase == Phase.COLLECT or (self.phase == Phase.REDUCE and self._member_ids):
+        if self.phase == Phase.COLLECT or (self.phase == Phase.REDUCE and self._input_ids):
             workers |= assignment.mark_slow_uplink(timing, now)
         for hub in self._list_stragglers(estimated_seconds, now):
             if former_hubs := self._get_awaited_former_hubs(hub):
@@ -415,10 +415,11 @@ class Round:
         """Return the bitmap of the peers that are no hubs, and whose partial sums hub may still be reading."""
         if self.phase != Phase.REDUCE or not self._content or hub in self._content.chunk_digests:
             return 0
-        return self._content.get_holders(hub) & ~make_bitmap(self.assignment.hubs)
+        return self._content.get_shard_owners(hub) & ~make_bitmap(self.assignment.hubs)
 
     def _count_unexported_chunks(self, now: float) -> dict[int, int]:
-        exported, shards = self._exported_chunks.get_bitmap(now), self._draft[0].shards if self._draft else {}
+        exported = self._exported_chunks.get_bitmap(now)
+        shards = self._candidate[0].shards if self._candidate else {}
         return {hub: sum(not has_bit(exported, index) for index in shard) for hub, shard in shards.items()}
 
     def _list_stragglers(self, estimated_seconds: float, now: float) -> list[int]:
@@ -460,18 +461,18 @@ class Round:
     def _get_close_time(self) -> float:
         return self._timing.get_close_time(self.assignment.hubs)
 
-    def _has_all_members(self) -> bool:
+    def _has_all_inputs(self) -> bool:
         """Return whether every batch of an earlier close has been submitted again."""
-        return self._member_ids is not None and self._member_ids <= self._placements.keys()
+        return self._input_ids is not None and self._input_ids <= self._shard_maps.keys()
 
-    def _is_draft_finishing(self, now: float) -> bool:
-        """Return whether the draft has left its hubs, and is not yet overdue. A close would replace it."""
+    def _is_candidate_finishing(self, now: float) -> bool:
+        """Return whether the candidate delta has left its hubs, and is not yet overdue. A close would replace it."""
         timeout = self._settings.progress_window + 2 * self._timing.estimate_shard_seconds(
             self.assignment.hubs
         )
         return (
-            bool(self._draft)
-            and now < self._draft_time + timeout
+            bool(self._candidate)
+            and now < self._candidate_time + timeout
             and not any(self._count_unexported_chunks(now).values())
         )
 
@@ -480,7 +481,7 @@ class Round:
         if now < max(timing.open_time, self._start_time) + self._settings.failure_timeout:
             # A peer that returns later may contribute, but the others do not wait for it.
             self._on_time |= self.liveness.get_contributing(now)
-        if self._is_draft_finishing(now) and not self._has_all_members():
+        if self._is_candidate_finishing(now) and not self._has_all_inputs():
             return False
         missing_count = (
             self.liveness.pending & self.liveness.get_live_peers(now) & ~self._get_arrived_peers()
@@ -494,11 +495,11 @@ class Round:
             return True
         is_due = now >= timing.open_time and self.assignment.is_liveness_check_over(now)
         is_complete = arrived_count > 0 and is_due and not self.get_awaited_peers(now)
-        return is_complete or self._has_all_members()
+        return is_complete or self._has_all_inputs()
 
     def _should_defer_batches(self, now: float) -> bool:
         """Deferrals in a row are limited, or a fleet with slow links would commit only empty rounds."""
-        is_empty = self.phase > Phase.COLLECT and not self._member_ids
+        is_empty = self.phase > Phase.COLLECT and not self._input_ids
         if is_empty or now < self._timing.empty_close_time:
             return False
         may_defer = self._timing.may_defer_batches or (
@@ -514,8 +515,8 @@ class Round:
             self._ledger.round + 1,
             self._late_failover_count,
         )
-        self._start_plan(now)  # A hub knows the members of a close by its plan id.
-        self._draft = None
+        self._start_plan(now)  # A hub knows the inputs of a close by its plan id.
+        self._candidate = None
         self._close(now)
 
     def _return_mixed_batches(self, limits: Limits, now: float) -> bool:
@@ -525,32 +526,32 @@ class Round:
             # Their relays split them, and send them again.
             timing.plan_time = now
             timing.resend_seconds = self._settings.failure_timeout + timing.estimate_resend_seconds(hubs, 2.0)
-            self._member_ids = None
+            self._input_ids = None
         return bool(keys)
 
     def _close(self, now: float) -> None:
         hubs = self.assignment.hubs
-        if self._draft and self._member_ids and self._has_all_members():
-            # Further batches would change every chunk of the draft that is already spreading.
+        if self._candidate and self._input_ids and self._has_all_inputs():
+            # Further batches would change every chunk of the candidate delta that is already spreading.
             accepted = self.admission.accepted
             self._reset_admission()
             for manifest in accepted:
-                if manifest.id in self._member_ids:
+                if manifest.id in self._input_ids:
                     self.admission.add(manifest)
         limits = self.admission.compute_limits()
         if self._return_mixed_batches(limits, now) and not self._should_close(now):
             return
         self._content = content = RoundContent(
             self._ledger,
-            self._geometry,
-            self._projector,
+            self._chunk_layout,
+            self._calculator,
             self.admission,
             limits,
-            self._placements,
+            self._shard_maps,
             hubs,
             self._plan_id,
         )
-        self._member_ids = frozenset(content.members.submitted_ids)
+        self._input_ids = frozenset(content.round_inputs.submitted_ids)
         self._enter_phase(Phase.REDUCE, now)
         self._actions.append(CheckContent(content))
 
@@ -558,15 +559,15 @@ class Round:
         content = self._content
         assert content is not None
         if content.is_confirmed and len(content.chunk_digests) == len(content.shards):
-            self._start_dissemination(content.build_draft(), content.members, now)
+            self._start_dissemination(content.build_candidate(), content.round_inputs, now)
 
-    def _start_dissemination(self, draft: Draft, members: Members, now: float) -> None:
-        if self._draft is None or self._draft[0].id != draft.id:
+    def _start_dissemination(self, candidate: CandidateDelta, inputs: RoundInputs, now: float) -> None:
+        if self._candidate is None or self._candidate[0].id != candidate.id:
             self._exported_chunks, self._results = FreshSet(self._failure_timeout), {}
-        self._draft, self._draft_time = (draft, members), now
+        self._candidate, self._candidate_time = (candidate, inputs), now
         self._enter_phase(Phase.DISSEMINATE, now)
         assignment = self.assignment
-        for hub, shard in draft.shards.items():
+        for hub, shard in candidate.shards.items():
             # Readers finish their chunks in bursts, so a short window overestimates the rest of a slow export.
             replaced = assignment.get_site_peers(hub) if hub in assignment.hubs else 0
             hubs = assignment.replace_hubs(replaced, now) or assignment.hubs
@@ -575,7 +576,7 @@ class Round:
                 len(shard), now, max(self._settings.progress_window, seconds)
             )
 
-    def _propose_reported_model(self, draft: Draft, members: Members, now: float) -> None:
+    def _propose_reported_model(self, candidate: CandidateDelta, inputs: RoundInputs, now: float) -> None:
         """A change of the membership also needs the model on a quorum of the new roster (rule S1)."""
         able = self.liveness.get_possible_voters(now)
         result = next(
@@ -583,48 +584,48 @@ class Round:
         )
         if result is None:
             return
-        staging, ledger = self._staging, self._ledger
-        if staging and not staging.is_staged(self._results[result], now):
-            if staging.has_live_quorum(now) and now - self._progress_time < self._get_stall_timeout():
+        pending_change, ledger = self._pending_change, self._ledger
+        if pending_change and not pending_change.is_staged(self._results[result], now):
+            if pending_change.has_live_quorum(now) and now - self._progress_time < self._get_stall_timeout():
                 return
             logger.warning("proposing round %d without its roster change", ledger.round + 1)
-            staging = self._staging = None
-        rejections = (*members.rejections, *self._reject_lost_updates(members))
+            pending_change = self._pending_change = None
+        rejections = (*inputs.rejections, *self._reject_lost_updates(inputs))
         for rejection in rejections:
             logger.warning("rejecting update %s: %s", rejection.update.id, rejection.reason)
-        if staging and staging.changes_membership:
+        if pending_change and pending_change.changes_membership:
             self._archived_rounds.clear()  # The confirmations may come from peers that the change removes.
         archived_round_count, unarchived_rounds = compute_progress(ledger, self._archived_rounds)
         record = ledger.build_record(
             result.model,
-            delta=draft.delta,
-            hubs=draft.hubs,
-            batches=members.batches,
+            delta=candidate.delta,
+            hubs=candidate.hubs,
+            batches=inputs.batches,
             rejections=rejections,
-            metrics=members.metrics,
-            adjustments=members.adjustments,
-            size_history=members.size_history.add_magnitudes(result.parent_magnitudes),
+            metrics=inputs.metrics,
+            adjustments=inputs.adjustments,
+            size_history=inputs.size_history.add_magnitudes(result.parent_magnitudes),
             has_same_statistics=result.has_same_statistics,
             live_peers=self.liveness.get_healthy(now),
             promised=self._promises.promised & self._roster.bitmap,
             archived_round_count=archived_round_count,
             unarchived_rounds=unarchived_rounds,
-            change=staging.change if staging else None,
+            change=pending_change.change if pending_change else None,
         )
         self._proposal = record.hash
         self._actions.append(record)
         self._enter_phase(Phase.ACCEPT, now)
 
-    def _reject_lost_updates(self, members: Members) -> list[Rejection]:
+    def _reject_lost_updates(self, inputs: RoundInputs) -> list[Rejection]:
         """A client may have submitted a lost update again since its report."""
-        keys = {update.key for batch in members.batches for update in batch.iterate_updates()}
-        keys.update(rejection.update.key for rejection in members.rejections)
+        keys = {update.key for batch in inputs.batches for update in batch.iterate_updates()}
+        keys.update(rejection.update.key for rejection in inputs.rejections)
         return [
             Rejection(update, LOST_REASON) for key, update in self.lost_updates.items() if key not in keys
         ]
 
     def _get_stall_timeout(self) -> float:
-        link_seconds = self._geometry.vector_size / self._roster.slowest_uplink_bytes_per_second
+        link_seconds = self._chunk_layout.vector_size / self._roster.slowest_uplink_bytes_per_second
         return STALL_TIMEOUT_FACTOR * self._failure_timeout + link_seconds
 
     def _check_leadership(self, now: float) -> Outcome | None:
@@ -635,8 +636,8 @@ class Round:
         idle_seconds = now - self._progress_time if self.phase > Phase.COLLECT else 0.0
         is_blocked = now - self._quorum_time > self._settings.heartbeat_interval / 4
         is_blocked |= self.phase >= Phase.DISSEMINATE and idle_seconds > self._failure_timeout
-        if self._needs_higher_ballot or (self._is_outbid and is_blocked):
-            return Outcome.OUTBID
+        if self._needs_higher_ballot or (self._is_preempted and is_blocked):
+            return Outcome.PREEMPTED
         # A quorum that responds without promising waits for its disks, and a new ballot would add writes.
         healthy = self.liveness.get_healthy(now)
         quorum_timeout = (
@@ -649,8 +650,8 @@ class Round:
         is_excluded = own_bit & excluded & ~candidates
         is_replaceable = 2 * candidates.bit_count() > len(assignment.hubs)
         if is_stalled := idle_seconds > self._get_stall_timeout():
-            # The draft's hubs may have lost their shards, and each successor would wait for them again.
-            self._draft = None
+            # The candidate delta's hubs may have lost their shards, and each successor would wait for them again.
+            self._candidate = None
         if (
             now - self._quorum_time > quorum_timeout
             or is_stalled
@@ -667,9 +668,9 @@ class Round:
         """A heartbeat leaves once per interval, and whenever more than its times and counts would change."""
         last, assignment, open_time = self._heartbeat, self.assignment, self._timing.open_time
         quorum_age = self.liveness.get_promise_age(self._roster.is_quorum, now)
-        draft = self._draft[0] if self._draft and not self._proposal else None
+        candidate = self._candidate[0] if self._candidate and not self._proposal else None
         separated_peers = encode_bitmap(self.admission.separated_peers)
-        content = quorum_age is not None, self._plan_id, draft, self._proposal, separated_peers
+        content = quorum_age is not None, self._plan_id, candidate, self._proposal, separated_peers
         interval = self._settings.heartbeat_interval
         has_pending_quorum = quorum_age is None and self._roster.is_quorum(
             self.liveness.get_accepting(now, max_age=1.5 * interval)
@@ -679,7 +680,8 @@ class Round:
         if (
             last
             and not is_due
-            and content == (last.has_quorum, last.plan_id, last.draft, last.proposal, last.separated_peers)
+            and content
+            == (last.has_quorum, last.plan_id, last.candidate, last.proposal, last.separated_peers)
         ):
             return
         self._next_heartbeat_time = now + interval
@@ -697,7 +699,7 @@ class Round:
             left_milliseconds=round(_convert_to_milliseconds(self._get_close_time() - now))
             if self._plan_id
             else 0,
-            draft=draft,
+            candidate=candidate,
             proposal=self._proposal,
             is_stepping_down=is_stepping_down,
             quorum_age_milliseconds=math.ceil(1000 * (quorum_age or 0.0)),

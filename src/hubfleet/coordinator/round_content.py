@@ -1,18 +1,18 @@
-"""What a closed round includes, and the requests and the draft that follow from it. No I/O."""
+"""What a closed round includes, and the requests and the candidate delta that follow from it. No I/O."""
 
 from collections.abc import Mapping, Sequence
 
 from hubfleet.aggregation.admission import BatchAdmission
 from hubfleet.aggregation.cross_check import RecomputeRound
 from hubfleet.aggregation.limits import Limits
-from hubfleet.aggregation.manifest import Geometry, Placement, list_placed_chunks
+from hubfleet.aggregation.manifest import ChunkLayout, ShardMap, list_placed_chunks
 from hubfleet.aggregation.reduction import ReduceShard
-from hubfleet.aggregation.spec import compute_content
-from hubfleet.codec.checksum import Projector
+from hubfleet.aggregation.spec import compute_aggregation_spec
+from hubfleet.codec.checksum import ChecksumCalculator
 from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import ModelManifest
-from hubfleet.overlay.plan import Draft, split_into_shards
+from hubfleet.overlay.plan import CandidateDelta, split_into_shards
 from hubfleet.runtime.buffers import compute_message_digest
 
 
@@ -20,17 +20,17 @@ class RoundContent:
     def __init__(
         self,
         ledger: Ledger,
-        geometry: Geometry,
-        projector: Projector,
+        chunk_layout: ChunkLayout,
+        calculator: ChecksumCalculator,
         admission: BatchAdmission,
         limits: Limits,
-        placements: Mapping[bytes, Placement],
+        shard_maps: Mapping[bytes, ShardMap],
         hubs: Sequence[int],
         plan_id: int,
     ) -> None:
-        """placements has that of each batch in admission, by its id."""
-        self.content = content = compute_content(ledger, projector, admission, limits, plan_id)
-        self.members = content.members
+        """shard_maps has that of each batch in admission, by its id."""
+        self.spec = spec = compute_aggregation_spec(ledger, calculator, admission, limits, plan_id)
+        self.round_inputs = spec.round_inputs
         self.inputs = tuple(admission.accepted)
         self.check_request = RecomputeRound(
             tuple(item.digest for item in self.inputs),
@@ -39,36 +39,40 @@ class RoundContent:
             tuple((update, tuple(norms)) for update, norms in admission.returned_updates.values()),
         )
         self.is_confirmed = False
-        """Whether a second peer has computed the same content."""
-        self.shards = split_into_shards(len(geometry.chunks), hubs) if content.terms else {}
+        """Whether a second peer has computed the same spec."""
+        self.shards = split_into_shards(len(chunk_layout.chunks), hubs) if spec.terms else {}
         self.chunk_digests: dict[int, tuple[bytes, ...]] = {}
         """Of the shard of each hub that has computed it."""
         self._hubs = tuple(hubs)
         self._round = ledger.round + 1
-        self._geometry = geometry
-        self._groups: dict[Placement, list[tuple[tuple[float, float], bytes]]] = {}
-        for term in content.terms:
-            self._groups.setdefault(placements[term[1]], []).append(term)
-        self._checksum = content.checksum
-        self._members_digest = compute_message_digest(content.members)
+        self._chunk_layout = chunk_layout
+        self._groups: dict[ShardMap, list[tuple[tuple[float, float], bytes]]] = {}
+        for term in spec.terms:
+            self._groups.setdefault(shard_maps[term[1]], []).append(term)
+        self._checksum = spec.checksum
+        self._inputs_digest = compute_message_digest(spec.round_inputs)
 
     def build_request(self, hub: int) -> ReduceShard:
         assert self._checksum is not None
         groups, shard = tuple((item, tuple(terms)) for item, terms in self._groups.items()), self.shards[hub]
-        return ReduceShard(self._round, shard.start, len(shard), groups, self._checksum, self.members)
+        return ReduceShard(self._round, shard.start, len(shard), groups, self._checksum, self.round_inputs)
 
-    def get_holders(self, hub: int) -> int:
+    def get_shard_owners(self, hub: int) -> int:
         """Return the bitmap of the peers that hold chunks of the shard of hub."""
         return make_bitmap(
-            holder for item in self._groups for holder, _ in list_placed_chunks(item, self.shards[hub])
+            owner for item in self._groups for owner, _ in list_placed_chunks(item, self.shards[hub])
         )
 
-    def build_draft(self) -> Draft:
+    def build_candidate(self) -> CandidateDelta:
         """Call once chunk_digests has every shard."""
         digests = tuple(digest for hub in self.shards for digest in self.chunk_digests[hub])
         delta = ModelManifest.from_chunk_digests(
-            self._geometry.vector_size, self._geometry.chunk_size, digests
+            self._chunk_layout.vector_size, self._chunk_layout.chunk_size, digests
         )
-        return Draft(
-            self.members.plan_id, self._hubs, delta if digests else None, self._checksum, self._members_digest
+        return CandidateDelta(
+            self.round_inputs.plan_id,
+            self._hubs,
+            delta if digests else None,
+            self._checksum,
+            self._inputs_digest,
         )

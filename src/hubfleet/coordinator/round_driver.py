@@ -122,11 +122,11 @@ class RoundDriver:
 
     async def _run_ballots(self, rank: int) -> None:
         components, context = self._components, self._context
-        outcome = Outcome.OUTBID
+        outcome = Outcome.PREEMPTED
         promised = components.state.acceptor.promised
         number = max(components.follower.highest_ballot_number, promised[0] if promised else 0)
         may_raise_ballot = True
-        while outcome == Outcome.OUTBID:
+        while outcome == Outcome.PREEMPTED:
             ballot = number + 1, -rank, context.peer_id, context.rng.getrandbits(63)
             logger.debug("coordinating round %d with ballot %s", context.ledger.round + 1, ballot)
             self.coordinator = coordinator = Coordinator(

@@ -25,9 +25,9 @@ class RoundTiming:
     commit_time: float
     """Of the previous round, when the interval of promise P5 began. Known whenever open_time is."""
     dissemination_seconds: float | None
-    """From the draft to the commit of the last round with updates, if this peer has seen one."""
-    spare_deferral_count: int = 0
-    """See Follower.spare_deferral_count."""
+    """From the candidate delta to the commit of the last round with updates, if this peer has seen one."""
+    remaining_deferral_count: int = 0
+    """See Follower.remaining_deferral_count."""
     early_close_time: float = math.inf
     """Set for a roster change or a fenced peer, which wait for the commit."""
     plan_time: float = -math.inf
@@ -56,7 +56,7 @@ class RoundTiming:
         """Whether the settings allow promise P5, and the previous rounds suggest that the fleet can keep it."""
         return (
             self._min_close_seconds + COMMIT_RESERVE_SECONDS < COMMIT_INTERVAL_SECONDS
-            and self.spare_deferral_count > 0
+            and self.remaining_deferral_count > 0
         )
 
     def get_spare_seconds(self, now: float) -> float:

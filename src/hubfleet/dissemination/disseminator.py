@@ -1,8 +1,8 @@
 """Gets each round's model onto this peer's disk, from the chunks that its neighbours offer.
 
-A peer that has the parent model fetches the round's delta, starting while it is only a draft, and computes the
-model itself. Any other peer fetches the whole model of the latest commit, which is the catch-up.
-If its site already imports the delta, it copies the parent over the LAN instead, and joins that import.
+A peer that has the parent model fetches the round's delta, starting while it is only a candidate delta, and computes
+the model itself. Any other peer fetches the whole model of the latest commit, which is the catch-up. If its site
+already imports the delta, it copies the parent over the LAN instead, and joins that import.
 """
 
 import asyncio
@@ -13,7 +13,7 @@ import math
 from collections.abc import Awaitable, Callable, Hashable, Sequence
 from functools import partial
 
-from hubfleet.codec.checksum import Projector
+from hubfleet.codec.checksum import ChecksumCalculator
 from hubfleet.context import PeerContext
 from hubfleet.dissemination.adverts import AdvertExchange, ModelKey
 from hubfleet.dissemination.chunk_server import ChunkServer
@@ -27,7 +27,7 @@ from hubfleet.errors import PrunedError, UnavailableError
 from hubfleet.ledger.bitmap import encode_bitmap, make_bitmap
 from hubfleet.ledger.record import Commit, EncodedRecord, ModelManifest
 from hubfleet.overlay.links import Links
-from hubfleet.overlay.plan import CurrentPlan, Draft, DraftProgress, DraftResult
+from hubfleet.overlay.plan import CandidateDelta, CandidateProgress, CandidateResult, CurrentPlan
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.store.round_store import RoundStore
@@ -41,13 +41,13 @@ WRONG_MODEL_REASON = "it computes another model than a quorum, from the same del
 
 
 @dataclasses.dataclass
-class _DraftState:
-    draft: Draft
+class _CandidateState:
+    candidate: CandidateDelta
     ballot: Hashable
     is_evaluated: bool = False
     """Whether this peer has rebuilt the model, or found a wrong chunk, under ballot."""
     wrong_chunks: int = 0
-    result: DraftResult | None = None
+    result: CandidateResult | None = None
 
 
 class ModelDisseminator:
@@ -57,7 +57,7 @@ class ModelDisseminator:
         links: Links,
         current_plan: CurrentPlan,
         store: RoundStore,
-        projector: Projector,
+        calculator: ChecksumCalculator,
         report_error: Callable[[OSError], None],
         get_excluded_sources: Callable[[], set[int]],
         fetch_record: Callable[[int, Sequence[int]], Awaitable[Commit]],
@@ -74,13 +74,13 @@ class ModelDisseminator:
         self._links = links
         self._current_plan = current_plan
         self._store = store
-        self._projector = projector
+        self._calculator = calculator
         self._report_error = report_error
         self._get_excluded_sources = get_excluded_sources
         self._fetch_record = fetch_record
         self._changed = Signal(context.ledger_changed, store.changed)
-        self._draft: _DraftState | None = None
-        self._candidate: EncodedRecord | None = None
+        self._candidate: _CandidateState | None = None
+        self._proposal: EncodedRecord | None = None
         self._download: Download | None = None
         self._cached: ModelBuffer | None = None
         """The model that was stored last."""
@@ -117,41 +117,43 @@ class ModelDisseminator:
     def _on_ledger_changed(self) -> None:
         is_held = self.held_round >= self._context.ledger.round
         self._unheld_commit_count = 0 if is_held else self._unheld_commit_count + 1
-        self._draft = None
+        self._candidate = None
 
-    def set_draft(self, draft: Draft, ballot: Hashable) -> None:
-        """Compute the model of the open round from draft. Each plan or ballot repeats that, in case it went wrong."""
-        state, projector = self._draft, self._projector
-        if draft.delta and not (
-            is_valid_delta(projector, draft.delta) and projector.is_well_formed(draft.checksum)
+    def set_candidate(self, candidate: CandidateDelta, ballot: Hashable) -> None:
+        """Compute the open round's model from candidate. Each plan or ballot repeats that, in case it went wrong."""
+        state, calculator = self._candidate, self._calculator
+        if candidate.delta and not (
+            is_valid_delta(calculator, candidate.delta) and calculator.is_well_formed(candidate.checksum)
         ):
             return
-        if state is None or (state.draft.plan_id, state.ballot) != (draft.plan_id, ballot):
-            self._draft = _DraftState(
-                draft, ballot, result=state.result if state and state.draft.id == draft.id else None
+        if state is None or (state.candidate.plan_id, state.ballot) != (candidate.plan_id, ballot):
+            self._candidate = _CandidateState(
+                candidate,
+                ballot,
+                result=state.result if state and state.candidate.id == candidate.id else None,
             )
             self._changed.notify()
 
-    def set_candidate(self, record: EncodedRecord) -> None:
+    def set_proposal(self, record: EncodedRecord) -> None:
         """Store the model of a proposed record."""
-        if record is not self._candidate:
-            self._candidate, state = record, self._draft
+        if record is not self._proposal:
+            self._proposal, state = record, self._candidate
             if (
                 state
                 and state.result
                 and record.body.delta
-                and state.draft.delta == record.body.delta
+                and state.candidate.delta == record.body.delta
                 and state.result.model != record.body.model
             ):
                 self._context.faults.report_own_fault(WRONG_MODEL_REASON)
             self._changed.notify()
 
-    def get_draft_progress(self) -> DraftProgress | None:
-        context, state, download = self._context, self._draft, self._download
+    def get_candidate_progress(self) -> CandidateProgress | None:
+        context, state, download = self._context, self._candidate, self._download
         if state is None:
             return None
         round_number, result = context.ledger.round + 1, state.result
-        buffer = self.server.buffers.get((round_number, state.draft.id))
+        buffer = self.server.buffers.get((round_number, state.candidate.id))
         chunks = buffer.chunks & ~state.wrong_chunks if buffer else 0
         # A site that is a quorum needs no link for a commit.
         near_peers = (
@@ -159,15 +161,15 @@ class ModelDisseminator:
             if len(context.site_peer_ids) >= context.roster.quorum_size
             else context.site_peer_ids
         )
-        for hub, shard in state.draft.shards.items():
+        for hub, shard in state.candidate.shards.items():
             chunks &= ~make_bitmap(shard) if hub in near_peers else -1
         is_needed = download is not None and download.target.round >= context.ledger.round
         is_stored = result is not None and self._store.has_model(round_number, result.model.sha256)
-        return DraftProgress(
-            state.draft.id,
+        return CandidateProgress(
+            state.candidate.id,
             encode_bitmap(chunks),
             is_advancing=bool(download and is_needed and not download.policy.is_starved(get_time())),
-            holders=((result, (context.peer_id,)),) if result and is_stored else (),
+            replicas=((result, (context.peer_id,)),) if result and is_stored else (),
         )
 
     async def read_model(self, round_number: int, manifest: ModelManifest) -> Buffer | None:
@@ -212,10 +214,12 @@ class ModelDisseminator:
 
     def _release_buffers(self) -> None:
         """Keep the newest delta in memory. The newest model is also on disk, so it stays only for its first readers."""
-        context, state, now = self._context, self._draft, get_time()
+        context, state, now = self._context, self._candidate, get_time()
         delta, latest_round = context.ledger.record.body.delta, context.ledger.round
         newest = (
-            (latest_round + 1, state.draft.id) if state else (latest_round, delta.sha256 if delta else b"")
+            (latest_round + 1, state.candidate.id)
+            if state
+            else (latest_round, delta.sha256 if delta else b"")
         )
         self.server.release_buffers(newest)
         if now > self._save_time + self.server.retention_seconds:
@@ -223,12 +227,12 @@ class ModelDisseminator:
 
     def _list_targets(self) -> list[Target]:
         """Return the ways to the models that this peer lacks: the newest round first, and a delta before a model."""
-        ledger, state, targets = self._context.ledger, self._draft, []
-        candidate = self._candidate if self._candidate and self._candidate.round == ledger.round + 1 else None
+        ledger, state, targets = self._context.ledger, self._candidate, []
+        candidate = self._proposal if self._proposal and self._proposal.round == ledger.round + 1 else None
         if state and not state.is_evaluated and (parent := self._find_parent(ledger.round + 1)):
-            delta = state.draft.delta or ModelManifest.from_chunk_digests(0, 1, ())
+            delta = state.candidate.delta or ModelManifest.from_chunk_digests(0, 1, ())
             targets.append(
-                Target(ledger.round + 1, delta, state.draft.hubs, ledger.record.live_peers, None, parent)
+                Target(ledger.round + 1, delta, state.candidate.hubs, ledger.record.live_peers, None, parent)
             )
         for record in filter(None, (candidate, ledger.record)):
             targets += self._list_record_targets(record)
@@ -240,7 +244,7 @@ class ModelDisseminator:
         if is_skipped or self._store.has_model(record.round, record.body.model.sha256):
             return []
         parent = (
-            self._find_parent(record.round) if is_valid_delta(self._projector, record.body.delta) else None
+            self._find_parent(record.round) if is_valid_delta(self._calculator, record.body.delta) else None
         )
         model, delta = Target.from_record(record), Target.from_record(record, parent)
         is_smaller = delta.count_missing_bytes(self._get_site_chunks(delta)) <= model.manifest.size
@@ -487,29 +491,29 @@ class ModelDisseminator:
         context, ledger, state = (
             self._context,
             self._context.ledger,
-            self._draft if target.record is None else None,
+            self._candidate if target.record is None else None,
         )
         assert target.parent is not None
         if (parent := await self.read_model(target.round - 1, target.parent)) is None:
             if self._store.has_model(target.round - 1, target.parent.sha256):  # It is still a target.
                 await self._changed.wait(context.heartbeat_interval / 4)
             return
-        if state and state.draft.delta:
+        if state and state.candidate.delta:
             state.wrong_chunks = await context.disk.run(
-                lambda: find_wrong_chunks(self._projector, state.draft, delta.data)
+                lambda: find_wrong_chunks(self._calculator, state.candidate, delta.data)
             )
             if state.wrong_chunks:
                 logger.warning("the delta of round %d is not the sum of its updates", target.round)
                 state.is_evaluated = True
                 return
         needs_magnitudes = bool(
-            state and state.draft.delta and not ledger.record.size_history.model_magnitudes
+            state and state.candidate.delta and not ledger.record.size_history.model_magnitudes
         )
         try:
             model, result = await context.disk.run(
                 partial(
                     rebuild_model,
-                    self._projector.layout,
+                    self._calculator.layout,
                     parent,
                     target.parent,
                     delta.data,

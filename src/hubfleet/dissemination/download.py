@@ -182,7 +182,7 @@ class Download:
                     item != self.last_source,
                 ),
             )
-            # A draft is lost with its hub for as long as any chunk of the shard has not left it.
+            # A candidate delta is lost with its hub for as long as any chunk of the shard has not left it.
             unexported = rare[source] & ~common & shards.get(source, 0)
             self._start_request(source, unexported or rare[source] or sources[source] & needed, pacer)
 

@@ -2,12 +2,12 @@
 
 import math
 
-from hubfleet.codec.checksum import Projector
+from hubfleet.codec.checksum import ChecksumCalculator
 from hubfleet.codec.recomputation import is_correct_model
 from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.record import USUAL_CHUNK_BYTES, ModelManifest
 from hubfleet.model.layout import Layout
-from hubfleet.overlay.plan import Draft, DraftResult
+from hubfleet.overlay.plan import CandidateDelta, CandidateResult
 from hubfleet.runtime.buffers import Buffer
 
 
@@ -15,19 +15,19 @@ class WrongModelError(ArithmeticError):
     pass
 
 
-def is_valid_delta(projector: Projector, delta: ModelManifest | None) -> bool:
+def is_valid_delta(calculator: ChecksumCalculator, delta: ModelManifest | None) -> bool:
     """Return whether delta, which another peer has sent, describes a vector of this layout."""
-    size, chunk_size = projector.layout.vector_size, projector.chunk_size
+    size, chunk_size = calculator.layout.vector_size, calculator.chunk_size
     expected = size, chunk_size, math.ceil(size / chunk_size)
     return delta is not None and (delta.size, delta.chunk_size, len(delta.chunk_digests)) == expected
 
 
-def find_wrong_chunks(projector: Projector, draft: Draft, delta: Buffer) -> int:
+def find_wrong_chunks(calculator: ChecksumCalculator, candidate: CandidateDelta, delta: Buffer) -> int:
     """Return the bitmap of the chunks of delta that are not the weighted sum of the included updates."""
-    assert draft.delta is not None
-    assert draft.checksum is not None
-    offsets = projector.find_wrong_offsets(draft.checksum, 0, delta)
-    return make_bitmap(offset // draft.delta.chunk_size for offset in offsets)
+    assert candidate.delta is not None
+    assert candidate.checksum is not None
+    offsets = calculator.find_wrong_offsets(candidate.checksum, 0, delta)
+    return make_bitmap(offset // candidate.delta.chunk_size for offset in offsets)
 
 
 def rebuild_model(
@@ -37,7 +37,7 @@ def rebuild_model(
     delta: Buffer,
     round_number: int,
     needs_magnitudes: bool,
-) -> tuple[Buffer, DraftResult]:
+) -> tuple[Buffer, CandidateResult]:
     """Return the model of round_number, or raise WrongModelError. manifest describes parent. delta may be empty."""
     model = layout.apply_delta(parent, delta, round_number) if len(delta) else parent
     # A quorum of equal hashes does not find a mistake that most peers share.
@@ -45,7 +45,7 @@ def rebuild_model(
         raise WrongModelError("its model is not the parent plus the delta")
     # In store version 1, small models have chunks of the usual size too.
     chunk_size = None if len(delta) and manifest.chunk_size == USUAL_CHUNK_BYTES else manifest.chunk_size
-    return model, DraftResult(
+    return model, CandidateResult(
         ModelManifest.from_model(model, chunk_size),
         layout.has_same_statistics(parent, model),
         layout.measure_magnitudes(parent) if needs_magnitudes else (),

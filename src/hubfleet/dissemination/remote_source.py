@@ -44,7 +44,7 @@ class RemoteSourceSearch:
             return
         self._unsupplied_time = min(self._unsupplied_time, now)
         timeout = self._context.settings.failure_timeout + download.policy.step_seconds
-        # A draft may still be on its way to the neighbours, and its hubs are known.
+        # A candidate delta may still be on its way to the neighbours, and its hubs are known.
         if self._task is None and download.target.record and now - self._unsupplied_time > timeout:
             self._task = self._context.tasks.spawn(self._poll_sources())
 

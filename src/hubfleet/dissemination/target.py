@@ -15,7 +15,7 @@ class Target:
     hubs: tuple[int, ...]
     live_peers: int
     record: EncodedRecord | None
-    """None for the delta of a draft."""
+    """None for the delta of a candidate delta."""
     parent: ModelManifest | None
     """The model on this disk to which the delta is added. None if manifest describes a model."""
 

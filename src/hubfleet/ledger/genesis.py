@@ -15,7 +15,7 @@ from hubfleet.runtime.buffers import Buffer
 
 UNUSED_MARKER = "unused"
 """An empty file in a provisioned data directory. A directory without it and without state was wiped."""
-FOUNDING_WINDOW_HOURS = 24
+BOOTSTRAP_WINDOW_HOURS = 24
 """Rule S10: how long unused directories may found their fleet without `hubfleet start`."""
 
 
@@ -42,9 +42,9 @@ class Genesis(msgspec.Struct, frozen=True, omit_defaults=True):
     """The Unix time of `hubfleet init`. None in a fleet from release 0.3.0 or earlier."""
 
     def is_recent(self, unix_time: float) -> bool:
-        """Return whether unix_time is within FOUNDING_WINDOW_HOURS of creation_time, before or after."""
+        """Return whether unix_time is within BOOTSTRAP_WINDOW_HOURS of creation_time, before or after."""
         creation_time = self.creation_time
-        return creation_time is not None and abs(unix_time - creation_time) <= FOUNDING_WINDOW_HOURS * 3600
+        return creation_time is not None and abs(unix_time - creation_time) <= BOOTSTRAP_WINDOW_HOURS * 3600
 
     @classmethod
     def create(cls, fleet_id: bytes, roster: Roster, model: Buffer, chunk_size: int | None = None) -> Self:

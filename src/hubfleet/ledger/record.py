@@ -142,7 +142,7 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True):
     promised: bytes = b""
     """Bitmap of the peers that promised in this round, which exposes a store from before that (rule S7)."""
     archived_round_count: int = 0
-    """The archive holders have confirmed every round below this number (rule S9)."""
+    """The archive replicas have confirmed every round below this number (rule S9)."""
     unarchived_rounds: tuple[RoundNumber, ...] = ()
     """The exceptions to archived_round_count: rounds below it that are not confirmed yet."""
     ancestry_digest: bytes = b""

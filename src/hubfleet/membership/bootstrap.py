@@ -72,7 +72,7 @@ def _select_voters(reports: Mapping[int, StartReport]) -> int:
     return make_bitmap(key for key, report in reports.items() if report.can_vote and report.is_claimed)
 
 
-class Founding:
+class Bootstrap:
     def __init__(self, components: PeerComponents) -> None:
         self._components = components
         self._context = context = components.context
@@ -105,7 +105,7 @@ class Founding:
         self._check_founders(make_bitmap(founders))
         return StartStatus(founders, self._context.ledger.to_checkpoint())
 
-    async def found_fleet(self, order: StartOrder) -> StartResult:
+    async def bootstrap_fleet(self, order: StartOrder) -> StartResult:
         """Raises InvalidSignatureError, ConflictError or UnavailableError."""
         context, catch_up = self._context, self._components.catch_up
         if not self._is_signed(order.signatures.get(context.peer_id, b"")):

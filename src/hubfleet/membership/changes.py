@@ -234,7 +234,7 @@ class Changes:
             if (latest := self._find_heartbeat()) and latest.is_closed:
                 step = "get its votes" if latest.proposal else "reach a majority of the new roster"
                 changes_membership = roster.bitmap != self._context.roster.bitmap
-                if changes_membership and latest.draft and latest.ballot == attempt.accepted_ballot:
+                if changes_membership and latest.candidate and latest.ballot == attempt.accepted_ballot:
                     attempt.staged_rounds.add(latest.round)
             attempt.waiting_for = f"round {heartbeat.round} to {step}"
 

@@ -131,7 +131,7 @@ class MemberDrain:
 
     async def _copy_rounds(self, roster: Roster) -> str | None:
         if not self._has_symbol_margin:
-            if round_count := await self._components.symbols.survey.prepare_removal(roster, self._skipped):
+            if round_count := await self._components.symbols.counter.prepare_removal(roster, self._skipped):
                 return f"{DRAIN_STEP} of erasure-code symbols: {round_count} rounds left"
             self._has_symbol_margin = True
         report = await self._rounds.advance(roster)
@@ -211,7 +211,7 @@ class MemberDrain:
         unreadable_keys = {
             key for state in leaving_states for key in state.unreadable_keys if ledger.settled.is_open(key)
         }
-        for state in states.values():  # A key is not lost if another holder can read it.
+        for state in states.values():  # A key is not lost if another replica can read it.
             unreadable_keys -= set(state.held_keys).difference(state.unreadable_keys)
         loss = Loss(rounds.unavailable_rounds, rounds.unplaced_rounds, absent, unreadable_keys)
         if refusal := explain_refusal(ledger, self._change, loss):

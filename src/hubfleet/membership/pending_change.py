@@ -23,7 +23,7 @@ class ProposeChange(Message, frozen=True):
     """An earlier ballot of this round may have the change, so only the round's commit can show its outcome."""
 
 
-class Staging:
+class PendingRosterChange:
     def __init__(
         self, change: SignedChange, old_roster: Roster, roster: Roster, liveness: LivenessTracker
     ) -> None:
@@ -44,6 +44,6 @@ class Staging:
         """Like has_live_quorum, but a fenced member counts too."""
         return self._roster.is_quorum(self._liveness.get_healthy(now))
 
-    def is_staged(self, holders: int, now: float) -> bool:
-        """holders is the bitmap of the peers that have the model on disk. A promise shows the parent record."""
-        return self._roster.is_quorum(holders & self.get_live(now))
+    def is_staged(self, replicas: int, now: float) -> bool:
+        """replicas is the bitmap of the peers that have the model on disk. A promise shows the parent record."""
+        return self._roster.is_quorum(replicas & self.get_live(now))

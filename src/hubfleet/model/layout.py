@@ -31,8 +31,8 @@ from hubfleet.runtime.buffers import Buffer
 Coefficient: TypeAlias = float | tuple[float, float]
 """One factor for a whole vector, or one for its parameters and one for its statistics."""
 
-_WIDE: DType = np.dtype("<f8")
-_NARROW: DType = np.dtype("<f4")
+_FLOAT64: DType = np.dtype("<f8")
+_FLOAT32: DType = np.dtype("<f4")
 _MAGNITUDE_SAMPLE_COUNT = 2**16
 
 
@@ -49,7 +49,7 @@ class _Segment:
         return np.frombuffer(vector, self.vector_dtype, self.tensor.element_count, self.vector_offset)
 
     def measure_norm(self, vector: Buffer) -> float:
-        if self.vector_dtype == _WIDE:
+        if self.vector_dtype == _FLOAT64:
             return arithmetic.measure_float64_norm(self.get_delta(vector))
         return arithmetic.measure_float32_norm(self.get_delta(vector))
 
@@ -70,17 +70,17 @@ class Layout:
         self.header = header
         self.model_size = parsed.file_size
         self._segments: dict[str, _Segment] = {}
-        self.wide_size = self._append_section(parsed.tensors, _WIDE, 0)
-        self.vector_size = self._append_section(parsed.tensors, _NARROW, self.wide_size)
+        self.float64_size = self._append_section(parsed.tensors, _FLOAT64, 0)
+        self.vector_size = self._append_section(parsed.tensors, _FLOAT32, self.float64_size)
         self.value_count = sum(tensor.element_count for tensor in parsed.tensors)
-        self.is_float32 = all(tensor.dtype == _NARROW for tensor in parsed.tensors)
+        self.is_float32 = all(tensor.dtype == _FLOAT32 for tensor in parsed.tensors)
         """Whether a vector has the same layout as the model file after its header."""
         self._merged_segments = _merge_segments(self._segments.values())
 
     def _append_section(self, tensors: Iterable[Tensor], vector_dtype: DType, offset: int) -> int:
         for tensor in tensors:
             is_float = is_float_dtype(tensor.dtype)
-            if vector_dtype == (_NARROW if is_float and tensor.dtype.itemsize <= 4 else _WIDE):
+            if vector_dtype == (_FLOAT32 if is_float and tensor.dtype.itemsize <= 4 else _FLOAT64):
                 self._segments[tensor.name] = _Segment(tensor, is_float, vector_dtype, offset)
                 offset += tensor.element_count * vector_dtype.itemsize
         return offset
@@ -138,32 +138,34 @@ class Layout:
             raise InvalidUpdateError(f"the update is not a valid safetensors file: {error}") from None
         self._check_names(tensors)
         for name, segment in self._segments.items():
-            is_wide = _is_wide_integer_delta(segment, tensors[name], data)
-            _check_tensor(segment, tensors[name].shape, (segment.tensor if is_wide else tensors[name]).dtype)
+            is_float64 = _is_float64_integer_delta(segment, tensors[name], data)
+            _check_tensor(
+                segment, tensors[name].shape, (segment.tensor if is_float64 else tensors[name]).dtype
+            )
             if segment.is_float and tensors[name].dtype.itemsize > segment.vector_dtype.itemsize:
                 raise _create_dtype_error(segment, tensors[name].dtype)
         start = len(data) - self.vector_size
         is_in_place = (
             may_overwrite
             and start >= 0
-            and start % _WIDE.itemsize == 0
+            and start % _FLOAT64.itemsize == 0
             and all(
-                (tensors[name].dtype, tensors[name].file_offset) == (_NARROW, start + segment.vector_offset)
+                (tensors[name].dtype, tensors[name].file_offset) == (_FLOAT32, start + segment.vector_offset)
                 for name, segment in self._segments.items()
-                if segment.vector_dtype == _NARROW and segment.tensor.element_count
+                if segment.vector_dtype == _FLOAT32 and segment.tensor.element_count
             )
         )
-        vector = arithmetic.allocate_buffer(self.wide_size if is_in_place else self.vector_size)
+        vector = arithmetic.allocate_buffer(self.float64_size if is_in_place else self.vector_size)
         for name, segment in self._segments.items():
-            if segment.vector_dtype == _WIDE or not is_in_place:
+            if segment.vector_dtype == _FLOAT64 or not is_in_place:
                 delta = segment.get_delta(vector)
                 with np.errstate(invalid="ignore"):
                     delta[:] = tensors[name].get_values(data)
                 if segment.tensor.dtype.kind == "b":
                     _check_range(name, delta, -1, 1)
         if is_in_place:
-            wide_section, vector = vector, memoryview(data)[start:]
-            vector[: self.wide_size] = wide_section
+            float64_section, vector = vector, memoryview(data)[start:]
+            vector[: self.float64_size] = float64_section
         return vector
 
     def subtract_weights(
@@ -238,19 +240,19 @@ class Layout:
 
     def count_range_values(self, offset: int, size: int) -> tuple[int, int]:
         """Return the numbers of float64 and float32 values in a range of a vector. Raises ValueError."""
-        wide_size = min(size, max(0, self.wide_size - offset))
-        if not 0 <= offset <= offset + size <= self.vector_size or offset % 8 or wide_size % 8 or size % 4:
+        float64_size = min(size, max(0, self.float64_size - offset))
+        if not 0 <= offset <= offset + size <= self.vector_size or offset % 8 or float64_size % 8 or size % 4:
             raise ValueError(
                 f"offset {offset} and size {size} are not an aligned range of {self.vector_size} bytes"
             )
-        return wide_size // 8, (size - wide_size) // 4
+        return float64_size // 8, (size - float64_size) // 4
 
     def split_range(self, offset: int, data: Buffer) -> tuple[Array, Array]:
         """Return views of the float64 and float32 values in data, the range of a vector from offset."""
-        wide_count, narrow_count = self.count_range_values(offset, len(data))
+        float64_count, float32_count = self.count_range_values(offset, len(data))
         return (
-            np.frombuffer(data, _WIDE, wide_count),
-            np.frombuffer(data, _NARROW, narrow_count, wide_count * 8),
+            np.frombuffer(data, _FLOAT64, float64_count),
+            np.frombuffer(data, _FLOAT32, float32_count, float64_count * 8),
         )
 
     def sum_weighted(self, offset: int, terms: Iterable[tuple[Coefficient, Buffer]]) -> Buffer:
@@ -264,47 +266,47 @@ class Layout:
             coefficient, statistic_coefficient = (
                 coefficients if isinstance(coefficients, tuple) else (coefficients, coefficients)
             )
-            wide, narrow = self.split_range(offset, data)
+            float64_section, float32_section = self.split_range(offset, data)
             if result is None:
                 result = arithmetic.allocate_buffer(len(data))
-                wide_result, narrow_result = self.split_range(offset, result)
-                wide_total = arithmetic.Float64Sum(len(wide))
-                narrow_total = arithmetic.scale_float32(coefficient, narrow)
-                scratch = np.empty(min(len(narrow), arithmetic.BLOCK_LENGTH))
-                wide_indices, narrow_indices = self.list_statistic_indices(offset, len(data))
-                wide_statistics, narrow_statistics = (
-                    arithmetic.Float64Sum(len(wide_indices)),
-                    np.zeros(len(narrow_indices)),
+                float64_result, float32_result = self.split_range(offset, result)
+                float64_total = arithmetic.Float64Sum(len(float64_section))
+                float32_total = arithmetic.scale_float32(coefficient, float32_section)
+                scratch = np.empty(min(len(float32_section), arithmetic.BLOCK_LENGTH))
+                float64_indices, float32_indices = self.list_statistic_indices(offset, len(data))
+                float64_statistics, float32_statistics = (
+                    arithmetic.Float64Sum(len(float64_indices)),
+                    np.zeros(len(float32_indices)),
                 )
             elif len(data) != len(result):
                 raise ValueError(f"a term has {len(data)} bytes, expected {len(result)}")
             else:
-                arithmetic.accumulate_float32(narrow_total, coefficient, narrow, scratch)
-            if len(wide):
-                wide_total.add_term(coefficient, wide)
-                wide_statistics.add_term(statistic_coefficient, wide[wide_indices])
+                arithmetic.accumulate_float32(float32_total, coefficient, float32_section, scratch)
+            if len(float64_section):
+                float64_total.add_term(coefficient, float64_section)
+                float64_statistics.add_term(statistic_coefficient, float64_section[float64_indices])
             arithmetic.accumulate_float32(
-                narrow_statistics, statistic_coefficient, narrow[narrow_indices], scratch
+                float32_statistics, statistic_coefficient, float32_section[float32_indices], scratch
             )
         if result is None:
             raise ValueError("terms is empty")
-        wide_result[:] = wide_total.compute_total()
-        wide_result[wide_indices] = wide_statistics.compute_total()
-        narrow_total[narrow_indices] = narrow_statistics
-        arithmetic.round_to_float32(narrow_total, narrow_result)
+        float64_result[:] = float64_total.compute_total()
+        float64_result[float64_indices] = float64_statistics.compute_total()
+        float32_total[float32_indices] = float32_statistics
+        arithmetic.round_to_float32(float32_total, float32_result)
         return result
 
     def list_statistic_indices(self, offset: int, size: int) -> tuple[Array, Array]:
         """Return the indices of the statistics in the two results of split_range, for size bytes from offset."""
-        wide, narrow = [np.empty(0, np.intp)], [np.empty(0, np.intp)]
-        narrow_offset = max(offset, self.wide_size)
+        float64_section, float32_section = [np.empty(0, np.intp)], [np.empty(0, np.intp)]
+        float32_offset = max(offset, self.float64_size)
         for extent in self.statistic_ranges:
             start, stop = max(extent.start, offset), min(extent.stop, offset + size)
-            if start < stop <= self.wide_size:
-                wide.append(np.arange((start - offset) // 8, (stop - offset) // 8))
+            if start < stop <= self.float64_size:
+                float64_section.append(np.arange((start - offset) // 8, (stop - offset) // 8))
             elif start < stop:
-                narrow.append(np.arange((start - narrow_offset) // 4, (stop - narrow_offset) // 4))
-        return np.concatenate(wide), np.concatenate(narrow)
+                float32_section.append(np.arange((start - float32_offset) // 4, (stop - float32_offset) // 4))
+        return np.concatenate(float64_section), np.concatenate(float32_section)
 
     def apply_delta(self, model: Buffer, vector: Buffer, round_number: int = 0) -> Buffer:
         """Return the model file model + vector, saturating. Raises ValueError for a NaN or a wrong size.
@@ -362,9 +364,9 @@ def _merge_segments(segments: Iterable[_Segment]) -> list[_Segment]:
     return merged
 
 
-def _is_wide_integer_delta(segment: _Segment, tensor: Tensor, data: Buffer) -> bool:
+def _is_float64_integer_delta(segment: _Segment, tensor: Tensor, data: Buffer) -> bool:
     """The difference of two 64-bit integers may fit no integer dtype, so it may be integral float64 values."""
-    if segment.is_float or segment.tensor.dtype.itemsize != 8 or tensor.dtype != _WIDE:
+    if segment.is_float or segment.tensor.dtype.itemsize != 8 or tensor.dtype != _FLOAT64:
         return False
     values = tensor.get_values(data)
     exceeds_int64 = arithmetic.is_finite(values) and float(np.abs(values).max(initial=0)) >= 2.0**63

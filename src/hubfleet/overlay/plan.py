@@ -33,7 +33,7 @@ class Plan(msgspec.Struct, frozen=True, array_like=True):
     """Bitmap of the lost and the slow peers. The chunks that they hold must be sent again."""
 
 
-class Draft(msgspec.Struct, frozen=True, array_like=True):
+class CandidateDelta(msgspec.Struct, frozen=True, array_like=True):
     """The change of the model in a closed round. It spreads before the round has a record."""
 
     plan_id: int
@@ -43,8 +43,8 @@ class Draft(msgspec.Struct, frozen=True, array_like=True):
     """None if the round includes no update."""
     checksum: Checksum | None
     """Of delta. It is combined from the checksums that the owners of the updates measured."""
-    members_digest: bytes = b""
-    """Of the Members that a second peer has confirmed. A successor verifies a hub's copy with it."""
+    inputs_digest: bytes = b""
+    """Of the RoundInputs that a second peer has confirmed. A successor verifies a hub's copy with it."""
 
     def __post_init__(self) -> None:
         if not 0 < len(set(self.hubs)) == len(self.hubs) or (self.delta is None) != (self.checksum is None):
@@ -59,8 +59,8 @@ class Draft(msgspec.Struct, frozen=True, array_like=True):
         return self.delta.sha256 if self.delta else b""
 
 
-class DraftResult(msgspec.Struct, frozen=True, array_like=True):
-    """What a peer gets by applying a draft to the parent model. Every correct peer gets the same."""
+class CandidateResult(msgspec.Struct, frozen=True, array_like=True):
+    """What a peer gets by applying a candidate delta to the parent model. Every correct peer gets the same."""
 
     model: ModelManifest
     has_same_statistics: bool = True
@@ -68,28 +68,30 @@ class DraftResult(msgspec.Struct, frozen=True, array_like=True):
     """Empty once the ledger has them."""
 
 
-class DraftProgress(msgspec.Struct, frozen=True, array_like=True):
-    """How far some peers are with one draft. It merges on the way to the coordinator."""
+class CandidateProgress(msgspec.Struct, frozen=True, array_like=True):
+    """How far some peers are with one candidate delta. It merges on the way to the coordinator."""
 
-    draft_id: bytes
+    candidate_id: bytes
     exported_chunks: bytes
     """Bitmap of the chunks that one of the peers has received from another site."""
     is_advancing: bool
     """One of the peers has recently received a chunk that it needs for its result."""
-    holders: tuple[tuple[DraftResult, tuple[PeerId, ...]], ...] = ()
+    replicas: tuple[tuple[CandidateResult, tuple[PeerId, ...]], ...] = ()
     """Each result, with the peers that have its model on disk."""
 
 
-def merge_draft_progress(first: DraftProgress | None, second: DraftProgress | None) -> DraftProgress | None:
-    """Of two drafts, one is dropped. Its peers report again at the next heartbeat."""
-    if not (first and second and first.draft_id == second.draft_id):
+def merge_progress(
+    first: CandidateProgress | None, second: CandidateProgress | None
+) -> CandidateProgress | None:
+    """Of two candidate deltas, one is dropped. Its peers report again at the next heartbeat."""
+    if not (first and second and first.candidate_id == second.candidate_id):
         return second or first
-    holders = dict(first.holders)
-    for result, peer_ids in second.holders:
-        holders[result] = holders.get(result, ()) + peer_ids
+    replicas = dict(first.replicas)
+    for result, peer_ids in second.replicas:
+        replicas[result] = replicas.get(result, ()) + peer_ids
     chunks = encode_bitmap(decode_bitmap(first.exported_chunks) | decode_bitmap(second.exported_chunks))
-    return DraftProgress(
-        first.draft_id, chunks, first.is_advancing or second.is_advancing, (*holders.items(),)
+    return CandidateProgress(
+        first.candidate_id, chunks, first.is_advancing or second.is_advancing, (*replicas.items(),)
     )
 
 

@@ -20,7 +20,7 @@ from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Commit, compute_weight, get_adjustment, parse_update_key
-from hubfleet.membership.bootstrap import Founding
+from hubfleet.membership.bootstrap import Bootstrap
 from hubfleet.membership.changes import Changes
 from hubfleet.model.layout import Layout
 from hubfleet.peer.kind_check import KindCheck
@@ -76,7 +76,7 @@ class Peer:
         self.recovery_participant = RecoveryParticipant(components, comparison, genesis, read_initial_model)
         self._fork_monitor = ForkMonitor(components, comparison, self.recovery_participant)
         self._recovery_copies = RecoveryCopies(components)
-        self.founding = Founding(components)
+        self.bootstrap = Bootstrap(components)
         self.kind_check = KindCheck(context, components.links, self.layout)
         self.trainer_warning: str | None = None
         """For StatusView. The TrainingRunner sets it."""
@@ -96,7 +96,7 @@ class Peer:
             self._recovery_copies.changed,
         )
         components.voter.is_contributing = self._is_contributing
-        components.site_wait.is_contributing = self._is_contributing_to
+        components.batch_barrier.is_contributing = self._is_contributing_to
 
     async def run(self) -> None:
         """Run until cancelled, or raise RestartRequiredError. The other methods may be called before this one."""
@@ -344,8 +344,8 @@ class Peer:
     async def get_holders(self, round_number: int) -> list[str]:
         """Raises NotFoundError or UnavailableError."""
         await self.check_committed(round_number)
-        holders = await self.components.history.find_holders(round_number)
-        return self._context.roster.list_names(holders)
+        replicas = await self.components.history.find_replicas(round_number)
+        return self._context.roster.list_names(replicas)
 
     async def _wait_for_ledger(self) -> None:
         """Wait for the start-up quorum read, before which the stored ledger may be stale. Raises UnavailableError."""

@@ -59,7 +59,7 @@ class BranchComparison:
             return record_hash
         with suppress(PrunedError, UnavailableError):
             return (await self._components.history.fetch_record(round_number)).record.hash
-        with suppress(PrunedError, UnavailableError):  # The next round has other holders.
+        with suppress(PrunedError, UnavailableError):  # The next round has other replicas.
             return (await self._components.history.fetch_record(round_number + 1)).record.body.parent_hash
         return None
 

@@ -30,7 +30,7 @@ class RecoveryCopies:
         return held if held and self.is_saved(held) else None
 
     async def check_saved(self, commit: Commit) -> None:
-        """Have the holders verify commit, unless is_saved. Raises UnavailableError or PrunedError."""
+        """Have the replicas verify commit, unless is_saved. Raises UnavailableError or PrunedError."""
         history = self._components.history
         if self.is_saved(commit) or history.is_pruned(commit.round):
             return
@@ -39,10 +39,10 @@ class RecoveryCopies:
             if successor.record.body.model.sha256 != commit.record.body.model.sha256:
                 # The recovery found no copy of this model, so only its record remains, as part of that history.
                 return await self.check_saved(successor)
-        holder_count = len(await history.find_holders(commit.round))
-        if holder_count < MIN_COPY_COUNT:
+        replica_count = len(await history.find_replicas(commit.round))
+        if replica_count < MIN_COPY_COUNT:
             raise UnavailableError(
-                f"round {commit.round} is from a recovery, and has {holder_count} of the {MIN_COPY_COUNT} copies "
+                f"round {commit.round} is from a recovery, and has {replica_count} of the {MIN_COPY_COUNT} copies "
                 "that a saved round needs; start the other members"
             )
         self._confirmed_rounds.add(commit.round)

@@ -143,13 +143,13 @@ def is_compatible(report: StoreReport, timeline: Timeline | None) -> bool:
     return timeline is not None and report.round < timeline.first_round
 
 
-def list_holders(reports: Sequence[StoreReport], fork: ForkPlan | None) -> dict[int, list[int]]:
+def list_replicas(reports: Sequence[StoreReport], fork: ForkPlan | None) -> dict[int, list[int]]:
     """Return the survivors with files of each round of the continuing branch."""
-    holders: dict[int, list[int]] = {}
+    replicas: dict[int, list[int]] = {}
     for report in reports:
         for number in _select_continuing_rounds(report.stored_rounds, report.peer_id, fork):
-            holders.setdefault(number, []).append(report.peer_id)
-    return holders
+            replicas.setdefault(number, []).append(report.peer_id)
+    return replicas
 
 
 def _select_continuing_rounds(rounds: Sequence[int], peer_id: int, fork: ForkPlan | None) -> Sequence[int]:
@@ -195,7 +195,7 @@ def create_plan(
     ):
         held_rounds.append(parent_round)
     staying = [report for report in all_reports if report.peer_id not in leaving]
-    stored_rounds = {*held_rounds, *list_holders(staying, fork)}
+    stored_rounds = {*held_rounds, *list_replicas(staying, fork)}
     recent_rounds = {
         number
         for report in staying

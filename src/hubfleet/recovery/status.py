@@ -23,7 +23,7 @@ from hubfleet.recovery.plan import (
     StoreReport,
     create_plan,
     is_compatible,
-    list_holders,
+    list_replicas,
 )
 from hubfleet.recovery.scatter_gather import check_all_running_answered, check_roster_is_current, poll_members
 from hubfleet.recovery.verification import check_migrated_survivors, restore_initial_round, verify_rounds
@@ -122,8 +122,8 @@ async def collect_recovery_status(
         await check_migrated_survivors(components, on_branch, parent)
         if order is None:
             _check_freeze_is_possible(reports, ledger, plan.survivors if own else plan.intact)
-            holders = list_holders([item for item in reports if item.peer_id not in leaving], fork)
-            plan = await verify_rounds(components, plan, holders, first_verified_round)
+            replicas = list_replicas([item for item in reports if item.peer_id not in leaving], fork)
+            plan = await verify_rounds(components, plan, replicas, first_verified_round)
         plan = await restore_initial_round(components, plan)
     models = {report.held_round: report.held_model for report in on_branch}
     model = models.get(plan.model_round) or parent.record.body.model

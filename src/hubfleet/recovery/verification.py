@@ -22,7 +22,7 @@ PAGE_SECONDS = 120.0
 
 
 async def verify_rounds(
-    components: PeerComponents, plan: RecoveryPlan, holders: Mapping[int, Sequence[int]], first_round: int
+    components: PeerComponents, plan: RecoveryPlan, replicas: Mapping[int, Sequence[int]], first_round: int
 ) -> RecoveryPlan:
     """Return plan after a search for one intact copy of each of plan.unverified_rounds from first_round on."""
     history, hash_seconds = components.history, components.store.estimate_hash_seconds()
@@ -48,7 +48,7 @@ async def verify_rounds(
     async def verify_pending_rounds() -> None:
         while pending and not errors and get_time() < deadline:
             round_number = pending.popleft()
-            for peer_id in sorted(holders[round_number], key=request_counts.__getitem__):
+            for peer_id in sorted(replicas[round_number], key=request_counts.__getitem__):
                 if await verify_copy(peer_id, round_number):
                     break
             else:
@@ -102,7 +102,7 @@ async def check_migrated_survivors(
             raise UnavailableError(f"peer {parent.roster.get_name(peer_id)}: {error}") from None
         return record_hash
 
-    holders = {
+    replicas = {
         number: report.peer_id
         for report in reports
         if report.round >= first_round
@@ -111,17 +111,17 @@ async def check_migrated_survivors(
     }
     # A survivor whose rounds are all pruned sets them aside when it adopts the recovery.
     for report in (item for item in reports if oldest_round <= item.latest_round < first_round):
-        for number in sorted(list_known_rounds(report) & holders.keys(), reverse=True):
+        for number in sorted(list_known_rounds(report) & replicas.keys(), reverse=True):
             own_hash, other_hash = [
-                await fetch_hash(item, number) for item in (report.peer_id, holders[number])
+                await fetch_hash(item, number) for item in (report.peer_id, replicas[number])
             ]
             if not (own_hash and other_hash):
                 continue
             if own_hash == other_hash:
                 break
-            name, holder = map(parent.roster.get_name, (report.peer_id, holders[number]))
+            name, replica = map(parent.roster.get_name, (report.peer_id, replicas[number]))
             raise ConflictError(
-                f"peer {name} has another record of round {number} than {holder}, so the history has forked; to "
+                f"peer {name} has another record of round {number} than {replica}, so the history has forked; to "
                 f"abandon the branch of {name}, stop it, move state, rounds/, archive/ and updates/ into "
                 "data/abandoned/, and start it"
             )

@@ -130,7 +130,7 @@ class UpdateDrain:
             # An own update that is being written may still be acknowledged. A staying owner that sends a copy
             # later has the other one, and such copies would keep arriving in every round.
             is_held = entry.is_complete or owner == self._context.peer_id
-            is_reloaded = entry.other_holder is None
+            is_reloaded = entry.other_replica is None
             is_needed = is_new or is_reloaded or owner in leaving or owner not in self._context.roster.by_id
             if entry.kind == VectorKind.UPDATE and is_held and is_needed and entry not in lease.copy_tasks:
                 copying = self._vector_store.run_while_present(entry, self._drain_entry(entry, leaving))
@@ -193,7 +193,7 @@ class UpdateDrain:
                 self._marker = marker
 
     async def _drain_entry(self, entry: Entry, leaving: frozenset[int]) -> None:
-        """Only the first copy crosses this site's uplink. Its holder makes the second, if it can."""
+        """Only the first copy crosses this site's uplink. Its replica makes the second, if it can."""
         update = entry.manifest.updates[0]
         await self._vector_store.changed.wait_until(lambda: entry.is_complete)
         if self._is_round_faster_than_copies(leaving):
@@ -201,13 +201,13 @@ class UpdateDrain:
         start_deadline = get_time() + self._context.settings.request_timeout
         while True:
             is_left_to_owner = await self._is_left_to_owner(entry, leaving, start_deadline)
-            holder = await self._repair.ensure_other_copy(entry, leaving, may_copy=not is_left_to_owner)
-            if holder is not None:
+            replica = await self._repair.ensure_other_copy(entry, leaving, may_copy=not is_left_to_owner)
+            if replica is not None:
                 with suppress(OSError):
-                    if (await self._history.call(holder, EnsureOtherCopy(update.id, leaving), bool))[0]:
+                    if (await self._history.call(replica, EnsureOtherCopy(update.id, leaving), bool))[0]:
                         return
-                    # This peer may be the only path from holder to the other staying peers.
-                    await self._repair.ensure_other_copy(entry, leaving | {holder}, not is_left_to_owner)
+                    # This peer may be the only path from replica to the other staying peers.
+                    await self._repair.ensure_other_copy(entry, leaving | {replica}, not is_left_to_owner)
             await asyncio.sleep(RETRY_HEARTBEATS * self._context.heartbeat_interval)
 
     async def _wait_for_open_round_to_commit(self) -> None:
@@ -224,7 +224,7 @@ class UpdateDrain:
         context, settings = self._context, self._context.settings
         if not leaving.issuperset(context.site_peer_ids):
             return False  # The copies stay in the site.
-        site_bytes = len(context.site_peer_ids) * self._vector_store.geometry.vector_size
+        site_bytes = len(context.site_peer_ids) * self._vector_store.chunk_layout.vector_size
         copy_seconds = site_bytes / context.member.uplink_bytes_per_second
         return copy_seconds > max(settings.round_period, settings.collect_timeout)
 

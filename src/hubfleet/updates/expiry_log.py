@@ -1,7 +1,7 @@
 """Reports each update that expired, or was rejected as lost, while this peer had a file of it (promise P3).
 
 An update expires only if its owner has lost its own copy, and its later updates have closed the key. No record lists
-it, so only its holders can know of it. The vector store keeps the file until the outcome is known and reported, and
+it, so only its replicas can know of it. The vector store keeps the file until the outcome is known and reported, and
 a restart in between repeats the report.
 """
 
@@ -42,7 +42,7 @@ class Expiry(msgspec.Struct, frozen=True):
     update_id: str
     reason: str
     report_round: RoundNumber
-    """The holder's round when it learnt of the expiry."""
+    """The replica's round when it learnt of the expiry."""
 
     @property
     def is_certain(self) -> bool:

@@ -1,6 +1,6 @@
 """Derives from the records the outcome of an update whose key is no longer open.
 
-An expired update is in no record, so every round in which its key was open must be ruled out. Each round's holder
+An expired update is in no record, so every round in which its key was open must be ruled out. Each round's replica
 answers with the keys that the record settles: 500 bytes for 4,000 updates, against 100 KB for the record. These
 answers are cached, and only the record that settles the key is fetched.
 """
@@ -121,14 +121,14 @@ class UpdateOutcomes:
         return is_open_below_window(commit.record.body.settled_lists, *key)
 
     async def _fetch_index(self, round_number: int) -> KeyIndex | None:
-        """Return None for a round that no holder has, if an operator has accepted its loss."""
+        """Return None for a round that no replica has, if an operator has accepted its loss."""
         request = GetKeyIndex(round_number, self._history.timeline_id)
         index = self._cache.get(request)
         if index is None:
             index = await self._read_index(round_number)
         if index is None:
             try:
-                index = await self._history.query_record_holder(round_number, request, KeyIndex)
+                index = await self._history.query_record_replica(round_number, request, KeyIndex)
             except UnavailableError:
                 if contains_round(list_abandoned_ranges(self._context.ledger.changes), round_number):
                     return None

@@ -56,7 +56,7 @@ class PendingKeys:
         self._state = state
         self._quorum_read = quorum_read
         self._unreachable_rounds: set[int] = set()
-        """The base rounds of the unreadable updates for which the latest search has found no holder."""
+        """The base rounds of the unreadable updates for which the latest search has found no replica."""
 
     def _list_unreadable_updates(self) -> dict[int, str]:
         """Return the ids by base round."""
@@ -135,11 +135,11 @@ class PendingKeys:
     async def _search_update(self, base_round: int, update_id: str) -> bool:
         """Return whether a peer confirms a copy. Report the update to the coordinator if it is lost."""
         context, follower = self._context, self._follower
-        holders, is_lost = await self._locator.find_holders(update_id, (context.peer_id, base_round))
+        replicas, is_lost = await self._locator.find_replicas(update_id, (context.peer_id, base_round))
         if is_lost:
             request = ReportLostUpdate(base_round, bytes.fromhex(update_id.rpartition("-")[2]))
             await follower.heartbeat_received.wait_until(lambda: follower.live_heartbeat)
             assert follower.heartbeat is not None
             with suppress(OSError):  # The next commit repeats the report.
                 await context.messenger.call(follower.heartbeat.coordinator, request, bool, may_forward=True)
-        return bool(holders)
+        return bool(replicas)

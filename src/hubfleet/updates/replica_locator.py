@@ -40,27 +40,29 @@ class ReplicaLocator:
         peer_ids = dict.fromkeys(peer_ids)
         return await collect_responses(peer_ids, query_peer, len(peer_ids))
 
-    async def find_holders(self, update_id: str, key: UpdateKey) -> tuple[list[int], bool]:
+    async def find_replicas(self, update_id: str, key: UpdateKey) -> tuple[list[int], bool]:
         """Return the peers that confirm a durable copy, and whether every member confirms that it has no data.
 
-        The search ends once REPLICA_COUNT holders are known. It extends to all members only while none may have data.
+        The search ends once REPLICA_COUNT replicas are known. It extends to all members only while none may have data.
         """
         members = self._context.roster.by_id
         queried: set[int] = set()
-        holders: list[int] = []
+        replicas: list[int] = []
         empty_peers: set[int] = set()
 
         async def query_candidates(candidates: list[int]) -> None:
             while peer_ids := [item for item in candidates if item not in queried]:
                 queried.update(peer_ids)
                 states = await self.query_peers(peer_ids, update_id)
-                holders.extend(peer_id for peer_id, state in states.items() if state.has_copy)
+                replicas.extend(peer_id for peer_id, state in states.items() if state.has_copy)
                 empty_peers.update(item for item, state in states.items() if state == ReplicaState(True))
-                candidates = [item.other_holder for item in states.values() if item.other_holder is not None]
+                candidates = [
+                    item.other_replica for item in states.values() if item.other_replica is not None
+                ]
 
         for candidates in self._iterate_candidate_groups(key):
             await query_candidates(candidates)
-            if len(holders) >= REPLICA_COUNT:
+            if len(replicas) >= REPLICA_COUNT:
                 break
         live_peers = self._context.ledger.record.live_peers
         remaining = sorted(members.keys() - queried, key=lambda item: (has_bit(live_peers, item), item))
@@ -68,11 +70,11 @@ class ReplicaLocator:
             if not empty_peers.issuperset(queried.intersection(members)):
                 break
             await query_candidates(remaining[start : start + MAX_CONCURRENT_QUERIES])
-        return holders, not holders and empty_peers.issuperset(members)
+        return replicas, not replicas and empty_peers.issuperset(members)
 
     def _iterate_candidate_groups(self, key: UpdateKey) -> Iterator[list[int]]:
         yield [key[0]]
-        yield [self._context.peer_id, *self._routes.list_likely_holders(*key)]
+        yield [self._context.peer_id, *self._routes.list_likely_replicas(*key)]
         yield [peer_id for group in self._routes.list_standby_groups(*key) for peer_id in group]
 
     async def _serve_state(self, sender: int, request: GetReplicaState, payload: Buffer) -> Reply:
@@ -80,7 +82,7 @@ class ReplicaLocator:
         with suppress(TimeoutError):  # The fsync of a new copy may hang.
             async with asyncio.timeout(self._context.settings.request_timeout / 2):
                 if entry and await self._vector_store.is_stored(entry):
-                    return ReplicaState(True, True, entry.other_holder), b""
+                    return ReplicaState(True, True, entry.other_replica), b""
         if key is None or not self._context.ledger.settled.is_open(key):
             return ReplicaState(False), b""
         return ReplicaState(True, has_data=self._vector_store.has_data(key)), b""

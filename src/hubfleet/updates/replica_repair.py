@@ -1,8 +1,8 @@
-"""Restores the second copy of another peer's update, once this peer is its only reachable holder (promise P3).
+"""Restores the second copy of another peer's update, once this peer is its only reachable replica (promise P3).
 
-An owner repeats its offer every heartbeat, so a holder sends nothing while the owner runs. When the offers stop,
-the holder queries the other copy once per failure timeout, and makes a new one only if no peer confirms one. All
-holders of an update try the same peers in the same order, so those that have lost each other meet there.
+An owner repeats its offer every heartbeat, so a replica sends nothing while the owner runs. When the offers stop,
+the replica queries the other copy once per failure timeout, and makes a new one only if no peer confirms one. All
+replicas of an update try the same peers in the same order, so those that have lost each other meet there.
 """
 
 import asyncio
@@ -13,9 +13,9 @@ from dataclasses import replace
 from functools import partial
 from itertools import chain
 
-from hubfleet.aggregation.replica_client import HolderClient, ReplicaState
+from hubfleet.aggregation.replica_client import ReplicaClient, ReplicaState
 from hubfleet.aggregation.routes import Routes
-from hubfleet.aggregation.vector_store import Entry, Vector, VectorKind, VectorStore
+from hubfleet.aggregation.vector_store import Entry, VectorKind, VectorStore, WeightedSum
 from hubfleet.context import PeerContext
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.updates.replica_locator import FAN_OUT_HEARTBEATS, ReplicaLocator
@@ -29,13 +29,13 @@ class ReplicaRepair:
         context: PeerContext,
         routes: Routes,
         vector_store: VectorStore,
-        holder_client: HolderClient,
+        replica_client: ReplicaClient,
         locator: ReplicaLocator,
     ) -> None:
         self._context = context
         self._routes = routes
         self._vector_store = vector_store
-        self._holder_client = holder_client
+        self._replica_client = replica_client
         self._locator = locator
 
     async def run(self) -> None:
@@ -65,7 +65,7 @@ class ReplicaRepair:
         excluded is empty unless the copy is for a removal.
         """
         context, update = self._context, entry.manifest.updates[0]
-        known_holders = [update.peer] if entry.other_holder is None else [entry.other_holder, update.peer]
+        known_replicas = [update.peer] if entry.other_replica is None else [entry.other_replica, update.peer]
 
         def is_usable(peer_id: int) -> bool:
             """A removal takes any staying peer, and an owner places its second copy itself."""
@@ -75,7 +75,7 @@ class ReplicaRepair:
 
         groups = [
             list(filter(is_usable, group))
-            for group in (known_holders, *self._routes.list_standby_groups(*update.key, excluded))
+            for group in (known_replicas, *self._routes.list_standby_groups(*update.key, excluded))
         ]
         copy_to_first = partial(self._copy_to_first, entry, is_for_removal=bool(excluded))
         is_standby = has_owner_answered = False
@@ -85,23 +85,23 @@ class ReplicaRepair:
                 if not all(state.is_open for state in states.values()):
                     return None
                 has_owner_answered |= update.peer in states
-                holder = next((peer_id for peer_id, state in states.items() if state.has_copy), None)
-                if holder is None and may_copy and is_standby:
+                replica = next((peer_id for peer_id, state in states.items() if state.has_copy), None)
+                if replica is None and may_copy and is_standby:
                     # An owner does not relay its own update, so a copy there would add no path to the hubs.
                     candidates = [item for item in states if item != update.peer]
-                    holder = await copy_to_first(candidates)
+                    replica = await copy_to_first(candidates)
                     failed |= dict.fromkeys(candidates)
-                if holder is not None:
-                    entry.other_holder = holder
-                    return holder
+                if replica is not None:
+                    entry.other_replica = replica
+                    return replica
                 is_standby = True
         # A forwarded copy crosses several links, so it comes after every direct one.
-        holder = await copy_to_first(list(failed), may_forward=True)
-        if holder is None and may_copy and has_owner_answered:  # That adds no path, but a second disk.
-            holder = await copy_to_first([update.peer])
-        if holder is not None:
-            entry.other_holder = holder
-        return holder
+        replica = await copy_to_first(list(failed), may_forward=True)
+        if replica is None and may_copy and has_owner_answered:  # That adds no path, but a second disk.
+            replica = await copy_to_first([update.peer])
+        if replica is not None:
+            entry.other_replica = replica
+        return replica
 
     async def _query_groups(
         self, groups: list[list[int]], update_id: str
@@ -138,20 +138,20 @@ class ReplicaRepair:
         self, entry: Entry, peer_ids: list[int], is_for_removal: bool, may_forward: bool = False
     ) -> int | None:
         update_id = entry.manifest.updates[0].id
-        vector = replace(Vector.from_entries([entry]), is_for_removal=is_for_removal)
+        vector = replace(WeightedSum.from_entries([entry]), is_for_removal=is_for_removal)
         for index, peer_id in enumerate(peer_ids):
-            holders = [peer_id] if may_forward else peer_ids[index:]
+            replicas = [peer_id] if may_forward else peer_ids[index:]
             try:
-                if not (may_forward or is_for_removal):  # The partial holder may be leaving.
-                    holders = await self._holder_client.prefer_partial_holder(entry, holders)
-                if not holders:
+                if not (may_forward or is_for_removal):  # The partial replica may be leaving.
+                    replicas = await self._replica_client.prefer_partial_replica(entry, replicas)
+                if not replicas:
                     continue
-                holder, _ = await self._holder_client.copy_vector(
-                    vector, VectorKind.UPDATE, holders, may_forward
+                replica, _ = await self._replica_client.copy_vector(
+                    vector, VectorKind.UPDATE, replicas, may_forward
                 )
             except OSError as error:
                 logger.debug("peer %d does not take a copy of update %s: %s", peer_id, update_id, error)
             else:
-                logger.info("copied update %s to %s", update_id, self._context.roster.get_name(holder))
-                return holder
+                logger.info("copied update %s to %s", update_id, self._context.roster.get_name(replica))
+                return replica
         return None

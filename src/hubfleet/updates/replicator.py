@@ -8,10 +8,10 @@ from functools import partial
 import msgspec
 
 from hubfleet.aggregation.authorship import sign_update
-from hubfleet.aggregation.replica_client import HolderClient
+from hubfleet.aggregation.replica_client import ReplicaClient
 from hubfleet.aggregation.routes import STANDBY_COUNT, Routes
 from hubfleet.aggregation.transfer import Transfers
-from hubfleet.aggregation.vector_store import Entry, Vector, VectorKind, VectorStore
+from hubfleet.aggregation.vector_store import Entry, VectorKind, VectorStore, WeightedSum
 from hubfleet.context import PeerContext
 from hubfleet.overlay.plan import CurrentPlan
 from hubfleet.runtime.tasks import Signal, get_time, run_until_first
@@ -26,7 +26,7 @@ class UpdateReplicator:
         routes: Routes,
         vector_store: VectorStore,
         transfers: Transfers,
-        holder_client: HolderClient,
+        replica_client: ReplicaClient,
     ) -> None:
         self.replicas: dict[Entry, int] = {}
         """For each own update, the peer that last confirmed a durable copy."""
@@ -37,7 +37,7 @@ class UpdateReplicator:
         self._routes = routes
         self._vector_store = vector_store
         self._transfers = transfers
-        self._holder_client = holder_client
+        self._replica_client = replica_client
 
     def list_own(self) -> list[Entry]:
         """Return this peer's unsettled updates, including those that are still being written."""
@@ -48,7 +48,7 @@ class UpdateReplicator:
         ]
 
     def has_second_copy(self, entry: Entry) -> bool:
-        """Return whether a permitted holder has confirmed entry, and no repeated offer has failed since."""
+        """Return whether a permitted replica has confirmed entry, and no repeated offer has failed since."""
         return entry in self._confirmed_times and self._routes.may_hold_other_copy(self.replicas[entry])
 
     def is_in_transit(self, entry: Entry) -> bool:
@@ -90,23 +90,23 @@ class UpdateReplicator:
         for attempt in itertools.count():
             while entry.is_unreadable:
                 await asyncio.sleep(context.heartbeat_interval)
-            holders = self._routes.list_holders(entry.manifest.base_round, entry in self.replicas)
-            have_all_failed = self._routes.get_skipped().issuperset(holders)
-            if attempt and holders:
-                holders = await self._prefer_responsive_holders(entry, holders)
-                holders = await self._holder_client.prefer_partial_holder(entry, holders)
-            is_kept = bool(holders) and await self._keep_copy_on(entry, holders)
+            replicas = self._routes.list_replicas(entry.manifest.base_round, entry in self.replicas)
+            have_all_failed = self._routes.get_skipped().issuperset(replicas)
+            if attempt and replicas:
+                replicas = await self._prefer_responsive_replicas(entry, replicas)
+                replicas = await self._replica_client.prefer_partial_replica(entry, replicas)
+            is_kept = bool(replicas) and await self._keep_copy_on(entry, replicas)
             if not is_kept and have_all_failed and (hubs := self._list_other_hubs()):
                 # A neighbour that cannot store the copy can still forward it.
                 is_kept = await self._keep_copy_on(entry, [hubs[attempt % len(hubs)]], may_forward=True)
             if not is_kept and have_all_failed and context.settings.has_remote_acknowledgement:
                 # This site may be a quorum by itself. A copy on a relay acknowledges nothing, but reaches the hubs.
                 tree = self._routes.get_tree(entry.manifest.base_round)
-                if relays := tree.list_holders(self._routes.get_skipped()):
+                if relays := tree.list_replicas(self._routes.get_skipped()):
                     await self._keep_copy_on(entry, relays)
             if not is_kept:
                 await asyncio.sleep(
-                    context.heartbeat_interval / 100 if holders else context.heartbeat_interval / 4
+                    context.heartbeat_interval / 100 if replicas else context.heartbeat_interval / 4
                 )
             elif entry.pending_rewrite:  # ReplicaRepair makes a further copy once the offers have stopped.
                 await asyncio.sleep(context.settings.failure_timeout + context.heartbeat_interval)
@@ -116,41 +116,41 @@ class UpdateReplicator:
         hubs = filter(self._routes.may_hold_other_copy, plan.hubs if plan else ())
         return [hub for hub in hubs if hub != self._context.peer_id]
 
-    async def _prefer_responsive_holders(self, entry: Entry, holders: list[int]) -> list[int]:
-        """Return holders, or the peers that answer if the first is silent. Its whole site may have lost power."""
-        context, probe_peer = self._context, partial(self._holder_client.probe_peer, entry)
-        first_probe = context.tasks.spawn(probe_peer(holders[0]))
+    async def _prefer_responsive_replicas(self, entry: Entry, replicas: list[int]) -> list[int]:
+        """Return replicas, or the peers that answer if the first is silent. Its whole site may have lost power."""
+        context, probe_peer = self._context, partial(self._replica_client.probe_peer, entry)
+        first_probe = context.tasks.spawn(probe_peer(replicas[0]))
         await asyncio.wait([first_probe], timeout=FAN_OUT_HEARTBEATS * context.heartbeat_interval)
         if first_probe.done():
-            return holders
+            return replicas
         skipped = {context.peer_id, *self._routes.get_skipped()}
         order = filter(
             self._routes.may_hold_other_copy, self._routes.get_tree(entry.manifest.base_round).order
         )
-        site = [item for item in order if item not in skipped and item not in holders][:STANDBY_COUNT]
+        site = [item for item in order if item not in skipped and item not in replicas][:STANDBY_COUNT]
         probes = {
-            item: first_probe if item == holders[0] else context.tasks.spawn(probe_peer(item))
-            for item in sorted(dict.fromkeys(holders + site), key=lambda item: not context.is_in_site(item))
+            item: first_probe if item == replicas[0] else context.tasks.spawn(probe_peer(item))
+            for item in sorted(dict.fromkeys(replicas + site), key=lambda item: not context.is_in_site(item))
         }
         await asyncio.wait(probes.values(), timeout=context.settings.request_timeout)
-        return [item for item, probe in probes.items() if probe.done() and probe.result()] or holders
+        return [item for item, probe in probes.items() if probe.done() and probe.result()] or replicas
 
-    async def _keep_copy_on(self, entry: Entry, holders: list[int], may_forward: bool = False) -> bool:
-        """Repeat the offer for as long as one of holders confirms it. Return whether it ever did."""
+    async def _keep_copy_on(self, entry: Entry, replicas: list[int], may_forward: bool = False) -> bool:
+        """Repeat the offer for as long as one of replicas confirms it. Return whether it ever did."""
 
-        def on_delivered(holder: int) -> None:
+        def on_delivered(replica: int) -> None:
             if entry not in self._confirmed_times:
-                self.replicas[entry], self._confirmed_times[entry] = holder, get_time()
-                entry.other_holder = holder
+                self.replicas[entry], self._confirmed_times[entry] = replica, get_time()
+                entry.other_replica = replica
                 self.changed.notify()
 
         async def repeat_offer() -> None:
-            await self._holder_client.keep_vector(
-                Vector.from_entries([entry]), VectorKind.UPDATE, holders, on_delivered, may_forward
+            await self._replica_client.keep_vector(
+                WeightedSum.from_entries([entry]), VectorKind.UPDATE, replicas, on_delivered, may_forward
             )
 
         def must_stop() -> bool:
-            """An offer tells the holder that this peer has the other copy, so that it makes no further one."""
+            """An offer tells the replica that this peer has the other copy, so that it makes no further one."""
             is_insufficient = bool(entry.pending_rewrite) or not self.has_second_copy(entry)
             return entry.is_unreadable or (is_insufficient and entry in self._confirmed_times)
 

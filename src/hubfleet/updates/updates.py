@@ -52,13 +52,13 @@ class Updates:
 
     async def submit(self, base_round: int, sample_count: int, vector: Buffer, metrics: Metrics) -> str:
         """base_round must not be above the ledger's round."""
-        context, geometry = self._context, self._vector_store.geometry
+        context, chunk_layout = self._context, self._vector_store.chunk_layout
         _check_numbers(base_round, sample_count, metrics)
 
         def inspect_vector() -> tuple[Norms, Checksum, list[bytes]]:
             norms = self._layout.measure_norms(vector)
-            checksum = self._vector_store.projector.compute_checksum(vector)
-            return norms, checksum, compute_block_digests(vector, geometry.block_size)
+            checksum = self._vector_store.calculator.compute_checksum(vector)
+            return norms, checksum, compute_block_digests(vector, chunk_layout.block_size)
 
         norms, checksum, digests = await context.disk.run(inspect_vector)
         update = Update(
@@ -72,7 +72,7 @@ class Updates:
                 Manifest.from_update(update, metrics, norms, checksum), VectorKind.UPDATE
             )
             try:
-                await self._vector_store.write(entry, geometry.blocks, vector, digests)
+                await self._vector_store.write(entry, chunk_layout.blocks, vector, digests)
             except OSError as error:
                 if context.ledger.settled.is_open(update.key):
                     raise UnavailableError(f"cannot write the update to disk: {error}") from error
@@ -109,7 +109,7 @@ class Updates:
     async def _wait_for_replica(self, entry: Entry) -> bool:
         """Return True once a second peer has entry on disk, or False once its key is settled."""
         context, replicator = self._context, self._replicator
-        copy_seconds = self._vector_store.geometry.vector_size / context.member.uplink_bytes_per_second
+        copy_seconds = self._vector_store.chunk_layout.vector_size / context.member.uplink_bytes_per_second
         timeout = ACKNOWLEDGE_TIMEOUT_FACTOR * context.settings.request_timeout
         deadline = get_time() + timeout + 2 * copy_seconds
         hard_deadline = deadline + MAX_RENEWAL_COUNT * timeout
@@ -123,8 +123,8 @@ class Updates:
             return False
         if not replicator.has_second_copy(entry):
             is_remote = context.settings.has_remote_acknowledgement
-            holder = "peer of another site (--acknowledgement remote)" if is_remote else "second peer"
-            raise UnavailableError(f"no {holder} has stored the update yet; a retry is safe")
+            replica = "peer of another site (--acknowledgement remote)" if is_remote else "second peer"
+            raise UnavailableError(f"no {replica} has stored the update yet; a retry is safe")
         return True
 
     async def get_state(self, update_id: str) -> UpdateView:
@@ -132,10 +132,10 @@ class Updates:
         if key is None or key[0] not in ledger.roster.all_by_id:
             raise NotFoundError("no update can have this id")
         if ledger.settled.is_open(key):
-            holder_ids, is_lost = await self._locator.find_holders(update_id, key)
+            replica_ids, is_lost = await self._locator.find_replicas(update_id, key)
             if self._context.ledger.settled.is_open(key):
-                holders = self._context.roster.list_names(holder_ids)
-                return UpdateView(self._context.ledger.round, "deferred", holders=holders, is_lost=is_lost)
+                replicas = self._context.roster.list_names(replica_ids)
+                return UpdateView(self._context.ledger.round, "deferred", holders=replicas, is_lost=is_lost)
         return await self._outcomes.find_outcome(update_id, key)
 
 

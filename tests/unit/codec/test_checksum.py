@@ -10,8 +10,8 @@ from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 
 from hubfleet.aggregation.eight_bit import is_correctly_rounded
-from hubfleet.aggregation.manifest import Geometry
-from hubfleet.codec.checksum import WEIGHT_PERIOD, Checksum, Projector, combine_checksums
+from hubfleet.aggregation.manifest import ChunkLayout
+from hubfleet.codec.checksum import WEIGHT_PERIOD, Checksum, ChecksumCalculator, combine_checksums
 from hubfleet.codec.quantization import dequantize, quantize
 from hubfleet.dissemination.rebuild import WrongModelError, find_wrong_chunks, rebuild_model
 from hubfleet.ledger.bitmap import list_bits
@@ -19,25 +19,27 @@ from hubfleet.ledger.record import ModelManifest
 from hubfleet.model.files import encode_weights
 from hubfleet.model.header import DTYPE_NAMES, extract_header, get_dtype, is_float_dtype
 from hubfleet.model.layout import Layout
-from hubfleet.overlay.plan import Draft, split_into_shards
+from hubfleet.overlay.plan import CandidateDelta, split_into_shards
 
 DTYPES = [get_dtype(code) for code in DTYPE_NAMES]
 
 
-def create_projector(weights, statistics=()):
+def create_calculator(weights, statistics=()):
     layout = Layout(extract_header(encode_weights(weights)), statistics)
-    return Projector(layout, Geometry(layout.vector_size).chunk_size)
+    return ChecksumCalculator(layout, ChunkLayout(layout.vector_size).chunk_size)
 
 
-def sum_with_checksum(projector, terms):
+def sum_with_checksum(calculator, terms):
     """terms has a pair of coefficients, a vector and its checksum for each summand."""
-    vector = projector.layout.sum_weighted(0, [(pair, data) for pair, data, _ in terms])
-    return vector, combine_checksums([(projector.expand_coefficient(*pair), item) for pair, _, item in terms])
+    vector = calculator.layout.sum_weighted(0, [(pair, data) for pair, data, _ in terms])
+    return vector, combine_checksums(
+        [(calculator.expand_coefficient(*pair), item) for pair, _, item in terms]
+    )
 
 
-def list_wrong_chunks(projector, checksum, delta):
-    manifest = ModelManifest.from_model(delta, Geometry(len(delta)).chunk_size)
-    return list_bits(find_wrong_chunks(projector, Draft(1, (0,), manifest, checksum), delta))
+def list_wrong_chunks(calculator, checksum, delta):
+    manifest = ModelManifest.from_model(delta, ChunkLayout(len(delta)).chunk_size)
+    return list_bits(find_wrong_chunks(calculator, CandidateDelta(1, (0,), manifest, checksum), delta))
 
 
 def rebuild_result(layout, parent, delta, round_number=1):
@@ -70,45 +72,45 @@ def draw_weights(draw):
 
 def draw_vector(data, layout):
     """Hypothesis favours zeros, denormal numbers and the largest values."""
-    wide_count, narrow_count = layout.count_range_values(0, layout.vector_size)
+    float64_count, float32_count = layout.count_range_values(0, layout.vector_size)
     finite = {"allow_nan": False, "allow_infinity": False}
-    wide = data.draw(arrays("<f8", wide_count, elements=finite))
-    return wide.tobytes() + data.draw(arrays("<f4", narrow_count, elements=finite)).tobytes()
+    float64_section = data.draw(arrays("<f8", float64_count, elements=finite))
+    return float64_section.tobytes() + data.draw(arrays("<f4", float32_count, elements=finite)).tobytes()
 
 
-def draw_sum(data, projector, depth):
+def draw_sum(data, calculator, depth):
     if depth == 0:
-        vector = draw_vector(data, projector.layout)
-        return vector, projector.compute_checksum(vector)
+        vector = draw_vector(data, calculator.layout)
+        return vector, calculator.compute_checksum(vector)
     counts = data.draw(st.lists(st.integers(1, 2**40), min_size=1, max_size=3))
     terms = []
     for count in counts:
         share, factor = count / sum(counts), data.draw(st.sampled_from([1.0, 0.5**0.5, 1e-12, 1e-300]))
         pair = factor * share, data.draw(st.sampled_from([0.0, share]))
-        terms.append((pair, *draw_sum(data, projector, data.draw(st.integers(0, depth - 1)))))
-    return sum_with_checksum(projector, terms)
+        terms.append((pair, *draw_sum(data, calculator, data.draw(st.integers(0, depth - 1)))))
+    return sum_with_checksum(calculator, terms)
 
 
 @settings(max_examples=300, deadline=None)
 @given(draw_weights(), st.data())
 def test_correct_sums_always_pass_and_every_peer_rebuilds_the_same_model(weights, data):
     float_names = [name for name, values in weights.items() if is_float_dtype(values.dtype)]
-    projector = create_projector(weights, [name for name in float_names if data.draw(st.booleans())])
+    calculator = create_calculator(weights, [name for name in float_names if data.draw(st.booleans())])
     parent = encode_weights(weights)
 
-    delta, checksum = draw_sum(data, projector, data.draw(st.integers(0, 3)))
+    delta, checksum = draw_sum(data, calculator, data.draw(st.integers(0, 3)))
     round_number = data.draw(st.integers(0, 10**6))
 
-    assert projector.is_well_formed(checksum)
-    assert list_wrong_chunks(projector, checksum, delta) == []
-    assert_rebuild_is_deterministic(projector.layout, parent, delta, round_number)
+    assert calculator.is_well_formed(checksum)
+    assert list_wrong_chunks(calculator, checksum, delta) == []
+    assert_rebuild_is_deterministic(calculator.layout, parent, delta, round_number)
 
 
 @settings(deadline=None)
 @given(st.lists(st.integers(1, 300), min_size=1, max_size=3), st.data())
 def test_correct_8_bit_rounding_of_any_range_passes_and_a_wrong_value_does_not(lengths, data):
     weights = {f"tensor{index}": np.zeros(length, np.float32) for index, length in enumerate(lengths)}
-    layout = create_projector(weights | {"counter": np.zeros(2, np.int64)}, ["tensor1"]).layout
+    layout = create_calculator(weights | {"counter": np.zeros(2, np.int64)}, ["tensor1"]).layout
     vector = draw_vector(data, layout)
     offset = 8 * data.draw(st.integers(0, (layout.vector_size - 1) // 8))
     size = min(8 * data.draw(st.integers(3, 200)), layout.vector_size - offset)
@@ -122,39 +124,43 @@ def test_correct_8_bit_rounding_of_any_range_passes_and_a_wrong_value_does_not(l
 
 
 def test_rounding_errors_that_all_move_the_projection_in_one_direction_pass():
-    projector = create_projector({"weight": np.zeros(64, np.float32)})
-    signs = np.sign([projector.measure_range(0, row.tobytes())[:, 0].sum() for row in np.eye(64, dtype="f4")])
+    calculator = create_calculator({"weight": np.zeros(64, np.float32)})
+    signs = np.sign(
+        [calculator.measure_range(0, row.tobytes())[:, 0].sum() for row in np.eye(64, dtype="f4")]
+    )
     vector = signs.astype(np.float32).tobytes()
-    checksum = projector.compute_checksum(vector)
+    checksum = calculator.compute_checksum(vector)
     for _ in range(20):  # Each product is just below the midpoint between 1 and the next float32.
-        vector, checksum = sum_with_checksum(projector, [((1 + 0.999 * 2.0**-24,) * 2, vector, checksum)])
+        vector, checksum = sum_with_checksum(calculator, [((1 + 0.999 * 2.0**-24,) * 2, vector, checksum)])
 
-    assert list_wrong_chunks(projector, checksum, vector) == []
+    assert list_wrong_chunks(calculator, checksum, vector) == []
 
 
 @pytest.fixture(scope="module")
 def hub_terms():
     """300 sites, of which the first has 1 of 4,000 samples. The counter is 10^9 times a typical change."""
     generator = np.random.default_rng(0)
-    projector = create_projector({"weight": np.zeros(100_000, np.float32), "counter": np.zeros(1, np.int64)})
+    calculator = create_calculator(
+        {"weight": np.zeros(100_000, np.float32), "counter": np.zeros(1, np.int64)}
+    )
     terms = []
     for share in [1 / 4000, *[3999 / 4000 / 299] * 299]:
         vector = np.float64(1e6).tobytes() + (1e-3 * generator.standard_normal(100_000, np.float32)).tobytes()
-        terms.append(((share, share), vector, projector.compute_checksum(vector)))
-    return projector, terms
+        terms.append(((share, share), vector, calculator.compute_checksum(vector)))
+    return calculator, terms
 
 
 @pytest.mark.parametrize("error", ["zeros", "scale", "dropped", "doubled", "value", "nan", "moved"])
 def test_wrong_sum_is_found_in_the_shard_of_its_hub_only(hub_terms, error):
-    projector, terms = hub_terms
-    geometry = Geometry(projector.layout.vector_size)
-    shards = split_into_shards(len(geometry.chunks), (0, 1, 2))
-    vector, checksum = sum_with_checksum(projector, terms)
+    calculator, terms = hub_terms
+    chunk_layout = ChunkLayout(calculator.layout.vector_size)
+    shards = split_into_shards(len(chunk_layout.chunks), (0, 1, 2))
+    vector, checksum = sum_with_checksum(calculator, terms)
     for chunks in shards.values():
-        result, blocks = bytearray(vector), geometry.get_blocks(chunks)
-        offset, size = geometry.get_offset(blocks), geometry.get_size(blocks)
-        values = projector.layout.split_range(offset, memoryview(result)[offset : offset + size])[1]
-        term = terms[0][0][0] * projector.layout.split_range(offset, terms[0][1][offset : offset + size])[1]
+        result, blocks = bytearray(vector), chunk_layout.get_blocks(chunks)
+        offset, size = chunk_layout.get_offset(blocks), chunk_layout.get_size(blocks)
+        values = calculator.layout.split_range(offset, memoryview(result)[offset : offset + size])[1]
+        term = terms[0][0][0] * calculator.layout.split_range(offset, terms[0][1][offset : offset + size])[1]
         values[:] = {
             "zeros": 0,
             "scale": 1.01 * values,
@@ -165,7 +171,7 @@ def test_wrong_sum_is_found_in_the_shard_of_its_hub_only(hub_terms, error):
             "moved": np.roll(values, 1),
         }[error]
 
-        wrong_chunks = list_wrong_chunks(projector, checksum, result)
+        wrong_chunks = list_wrong_chunks(calculator, checksum, result)
 
         assert wrong_chunks
         assert set(wrong_chunks) <= set(chunks)
@@ -173,16 +179,16 @@ def test_wrong_sum_is_found_in_the_shard_of_its_hub_only(hub_terms, error):
 
 @given(st.integers(1, 6000), st.integers(1, 30))
 def test_no_cell_spans_two_shards(block_count, hub_count):
-    geometry = Geometry(block_count * 2**15)
+    chunk_layout = ChunkLayout(block_count * 2**15)
     header = b'{"w":{"dtype":"F32","shape":[%d],"data_offsets":[0,%d]}}' % (
-        geometry.vector_size // 4,
-        geometry.vector_size,
+        chunk_layout.vector_size // 4,
+        chunk_layout.vector_size,
     )
     layout = Layout(len(header).to_bytes(8, "little") + header, ())
-    projector = Projector(layout, geometry.chunk_size)
-    for chunks in [*split_into_shards(len(geometry.chunks), range(hub_count)).values()][1:]:
-        offset = geometry.get_offset(geometry.get_blocks(chunks))
-        cells = projector.measure_range(offset - 8, np.ones(4, np.float32).tobytes())
+    calculator = ChecksumCalculator(layout, chunk_layout.chunk_size)
+    for chunks in [*split_into_shards(len(chunk_layout.chunks), range(hub_count)).values()][1:]:
+        offset = chunk_layout.get_offset(chunk_layout.get_blocks(chunks))
+        cells = calculator.measure_range(offset - 8, np.ones(4, np.float32).tobytes())
         assert np.count_nonzero(cells[:, 1]) == 2
 
 
@@ -191,15 +197,15 @@ def test_no_cell_spans_two_shards(block_count, hub_count):
 def test_wrong_model_is_found_in_every_dtype(dtype, error, monkeypatch):
     """A wrong delta fails its checksum. Any other error fails the second computation."""
     weights, trained = ({"weight": np.full(2 * WEIGHT_PERIOD, value, dtype)} for value in (8, 9))
-    projector, parent = create_projector(weights), encode_weights(weights)
-    layout = projector.layout
+    calculator, parent = create_calculator(weights), encode_weights(weights)
+    layout = calculator.layout
     delta = layout.subtract_weights(trained, parent)
     model, _ = rebuild_result(layout, parent, delta)
     assert bytes(model) == bytes(encode_weights(trained))
     if error == "wrong delta":
         wrong_delta = layout.sum_weighted(0, [(2.0, delta)])
-        wrong_chunks = list_wrong_chunks(projector, projector.compute_checksum(delta), wrong_delta)
-        assert wrong_chunks == list(Geometry(layout.vector_size).chunks)
+        wrong_chunks = list_wrong_chunks(calculator, calculator.compute_checksum(delta), wrong_delta)
+        assert wrong_chunks == list(ChunkLayout(layout.vector_size).chunks)
         return
     wrong_model = {
         "unchanged": parent,
@@ -216,7 +222,7 @@ def test_wrong_model_is_found_in_every_dtype(dtype, error, monkeypatch):
 
 
 def test_malformed_checksums_are_recognized():
-    projector = create_projector({"weight": np.ones(4, np.float32)})
-    infinite = Checksum.from_cells(np.full((projector.cell_count, 2), np.inf))
+    calculator = create_calculator({"weight": np.ones(4, np.float32)})
+    infinite = Checksum.from_cells(np.full((calculator.cell_count, 2), np.inf))
 
-    assert not any(map(projector.is_well_formed, [None, Checksum(b"x"), infinite]))
+    assert not any(map(calculator.is_well_formed, [None, Checksum(b"x"), infinite]))

@@ -9,26 +9,26 @@ from hubfleet.model.layout import Layout
 
 LENGTH = BLOCK_LENGTH + GROUP_LENGTH + 5
 LAYOUT = Layout(extract_header(encode_weights({"a": np.zeros(3), "b": np.zeros(LENGTH, np.float32)})))
-WIDE = np.float64([np.pi, 2**53 - 1, -1e300]).tobytes()
+FLOAT64 = np.float64([np.pi, 2**53 - 1, -1e300]).tobytes()
 
 
 def test_error_is_bounded_by_each_groups_own_scale():
     generator = np.random.default_rng(0)
     scales = (10.0 ** generator.integers(-20, 20, LENGTH)).repeat(GROUP_LENGTH)[:LENGTH]
     values = (generator.uniform(-1, 1, LENGTH) * scales).astype(np.float32)
-    encoded = quantize(LAYOUT, 0, LAYOUT.vector_size, 0, WIDE + values.tobytes())
+    encoded = quantize(LAYOUT, 0, LAYOUT.vector_size, 0, FLOAT64 + values.tobytes())
     decoded = dequantize(LAYOUT, 0, LAYOUT.vector_size, encoded)
     assert len(encoded) < 0.26 * LAYOUT.vector_size
-    assert decoded[: len(WIDE)] == WIDE
+    assert decoded[: len(FLOAT64)] == FLOAT64
     assert (np.abs(LAYOUT.decode_vector(decoded)["b"] - values) <= scales / 253).all()
 
 
 @pytest.mark.parametrize("value", [0, FLOAT32_MAX, -FLOAT32_MAX, 1e-45])
 @pytest.mark.parametrize(
-    ("offset", "wide_size", "length"), [(0, 16, 0), (16, 8, 3), (800, 0, 200), (8, 0, 0)]
+    ("offset", "float64_size", "length"), [(0, 16, 0), (16, 8, 3), (800, 0, 200), (8, 0, 0)]
 )
-def test_extreme_values_round_trip_in_any_range(value, offset, wide_size, length):
-    vector, size = WIDE + np.full(LENGTH, value, np.float32).tobytes(), wide_size + 4 * length
+def test_extreme_values_round_trip_in_any_range(value, offset, float64_size, length):
+    vector, size = FLOAT64 + np.full(LENGTH, value, np.float32).tobytes(), float64_size + 4 * length
     encoded = quantize(LAYOUT, offset, size, 0, vector)
     assert dequantize(LAYOUT, offset, size, encoded) == vector[offset : offset + size]
 
@@ -69,4 +69,4 @@ def test_decoded_values_depend_only_on_their_tensor(piece_size):
 )
 def test_invalid_encoding_is_refused(size, data, message):
     with pytest.raises(ValueError, match=message):
-        dequantize(LAYOUT, len(WIDE), size, data)
+        dequantize(LAYOUT, len(FLOAT64), size, data)

@@ -7,9 +7,9 @@ import msgspec
 import numpy as np
 
 from hubfleet.aggregation.admission import Submit
-from hubfleet.aggregation.manifest import Geometry, encode_placement
+from hubfleet.aggregation.manifest import ChunkLayout, encode_shard_map
 from hubfleet.aggregation.reduction import Shard
-from hubfleet.codec.checksum import Projector
+from hubfleet.codec.checksum import ChecksumCalculator
 from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag, Heartbeat, HeartbeatResponse
 from hubfleet.coordinator.round import CheckContent, Outcome, RequestShard, Round
 from hubfleet.coordinator.round_timing import RoundTiming
@@ -18,11 +18,11 @@ from hubfleet.ledger.change import sign_change
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import EncodedRecord, ModelManifest
-from hubfleet.membership.pending_change import ProposeChange, Staging
+from hubfleet.membership.pending_change import PendingRosterChange, ProposeChange
 from hubfleet.model.files import encode_weights
 from hubfleet.model.header import extract_header
 from hubfleet.model.layout import Layout
-from hubfleet.overlay.plan import DraftProgress, DraftResult, split_into_shards
+from hubfleet.overlay.plan import CandidateProgress, CandidateResult, split_into_shards
 from hubfleet.runtime.buffers import compute_digest
 from tests.unit.core.builders import create_manifest, create_roster
 
@@ -30,9 +30,9 @@ PEERS = range(7)
 """Each has a site of its own. Peer 0 is the coordinator, the hubs are 0, 1 and 2, and 4 peers are a quorum."""
 BALLOT = (1, 0, 0, 0)
 LAYOUT = Layout(extract_header(encode_weights({"weight": np.zeros(12, np.float32)})))
-GEOMETRY = Geometry(LAYOUT.vector_size)  # 6 chunks, 2 for each hub.
-PROJECTOR = Projector(LAYOUT, GEOMETRY.chunk_size)
-RESULT, WRONG_RESULT = (DraftResult(ModelManifest.from_model(model)) for model in (b"correct", b"wrong"))
+CHUNK_LAYOUT = ChunkLayout(LAYOUT.vector_size)  # 6 chunks, 2 for each hub.
+CALCULATOR = ChecksumCalculator(LAYOUT, CHUNK_LAYOUT.chunk_size)
+RESULT, WRONG_RESULT = (CandidateResult(ModelManifest.from_model(model)) for model in (b"correct", b"wrong"))
 DISSEMINATION_SECONDS = 5.0
 """Of the previous round."""
 USUAL_FLAGS = Flag.HEALTHY | Flag.CONTRIBUTING | Flag.PROMISED
@@ -58,11 +58,11 @@ class RoundScript:
         ledger=None,
         live_peers=PEERS,
         previous=None,
-        members=None,
+        round_inputs=None,
         now=0.0,
         ballot=BALLOT,
         open_time=0.0,
-        spare_deferral_count=0,
+        remaining_deferral_count=0,
         is_restarted=False,
     ):
         """If is_restarted, the coordinator learns open_time and the time of the commit from the responses."""
@@ -71,7 +71,7 @@ class RoundScript:
         self.settings = self.ledger.roster.settings
         self.flags = dict.fromkeys(live_peers, USUAL_FLAGS)
         """The peers that respond to each heartbeat."""
-        self.draft_progress = None
+        self.candidate_progress = None
         """Is repeated in each response."""
         self.is_voter = True
         self.check_result = True
@@ -87,16 +87,16 @@ class RoundScript:
                 math.inf if is_restarted else open_time,
                 math.inf if is_restarted else 0.0,
                 DISSEMINATION_SECONDS,
-                spare_deferral_count,
+                remaining_deferral_count,
             ),
             random.Random(ballot[0]),
         )
         timeout = self.settings.failure_timeout
         self.round = Round(
-            ballot, previous, timing, GEOMETRY, PROJECTOR, self._extend_hubs, rng, timeout, True, now
+            ballot, previous, timing, CHUNK_LAYOUT, CALCULATOR, self._extend_hubs, rng, timeout, True, now
         )
-        if members:
-            self.round.on_earlier_draft(previous.draft, members, now)
+        if round_inputs:
+            self.round.on_earlier_candidate(previous.candidate, round_inputs, now)
         self.advance()
 
     @property
@@ -129,7 +129,7 @@ class RoundScript:
 
     def respond(self, **fields):
         entries = tuple(peer_id << FLAG_BIT_COUNT | flags for peer_id, flags in self.flags.items())
-        fields = {"ballot": self.ballot, "draft_progress": self.draft_progress} | fields
+        fields = {"ballot": self.ballot, "candidate_progress": self.candidate_progress} | fields
         if self._open_time is not None:
             fields["open_milliseconds"] = math.floor(1000 * (self.now - self._open_time))
             fields["commit_milliseconds"] = math.floor(1000 * self.now)
@@ -153,17 +153,17 @@ class RoundScript:
         plan_id = self.heartbeat.plan_id
         return self.run_until(lambda: self.heartbeat.plan_id != plan_id)
 
-    def submit(self, peer_ids=PEERS, holders=None, staleness=0, upload_seconds=0.0):
-        """Submit one batch for each peer. Its chunks are on holders, by default the hubs."""
-        shards = split_into_shards(len(GEOMETRY.chunks), holders or self.heartbeat.hubs)
-        placement = encode_placement([holder for holder, shard in shards.items() for _ in shard])
-        checksum = PROJECTOR.compute_checksum(bytes(GEOMETRY.vector_size))
+    def submit(self, peer_ids=PEERS, shard_owners=None, staleness=0, upload_seconds=0.0):
+        """Submit one batch for each peer. Its chunks are on shard_owners, by default the hubs."""
+        shards = split_into_shards(len(CHUNK_LAYOUT.chunks), shard_owners or self.heartbeat.hubs)
+        shard_map = encode_shard_map([shard_owner for shard_owner, shard in shards.items() for _ in shard])
+        checksum = CALCULATOR.compute_checksum(bytes(CHUNK_LAYOUT.vector_size))
         for peer_id in peer_ids:
             manifest = create_manifest(peer_id, base_round=self.ledger.round - staleness)
             manifest = msgspec.structs.replace(manifest, checksum=checksum)
             assert (
                 self.round.on_submit(
-                    Submit(self.heartbeat.plan_id, manifest, placement, upload_seconds), self.now
+                    Submit(self.heartbeat.plan_id, manifest, shard_map, upload_seconds), self.now
                 )
                 == []
             )
@@ -180,17 +180,19 @@ class RoundScript:
             )
         self.advance()
 
-    def fail_shard(self, hub, failed_holder=None):
+    def fail_shard(self, hub, failed_shard_owner=None):
         self.shard_requests.clear()
-        self.round.on_shard(hub, Shard(failed_holder=failed_holder), self.now)
+        self.round.on_shard(hub, Shard(failed_shard_owner=failed_shard_owner), self.now)
         self.advance()
 
-    def report_draft(self, results=None, exported_chunks=GEOMETRY.chunks, draft=None, is_advancing=False):
-        """results maps each DraftResult to the peers that have stored its model."""
-        holders = tuple((result, tuple(peer_ids)) for result, peer_ids in (results or {}).items())
+    def report_candidate(
+        self, results=None, exported_chunks=CHUNK_LAYOUT.chunks, candidate=None, is_advancing=False
+    ):
+        """results maps each CandidateResult to the peers that have stored its model."""
+        shard_owners = tuple((result, tuple(peer_ids)) for result, peer_ids in (results or {}).items())
         exported = encode_bitmap(make_bitmap(exported_chunks))
-        self.draft_progress = DraftProgress(
-            (draft or self.heartbeat.draft).id, exported, is_advancing, holders
+        self.candidate_progress = CandidateProgress(
+            (candidate or self.heartbeat.candidate).id, exported, is_advancing, shard_owners
         )
         self.respond()
 
@@ -198,9 +200,11 @@ class RoundScript:
         """Return the number of live voters in the new roster."""
         ledger = self.ledger
         change = sign_change(ledger.roster, ledger.round, lambda purpose, data: b"signature", **fields)
-        staging = Staging(change, ledger.roster, ledger.build_roster(change), self.round.liveness)
+        pending_change = PendingRosterChange(
+            change, ledger.roster, ledger.build_roster(change), self.round.liveness
+        )
         live_count = self.round.on_change(
-            ProposeChange(ledger.round + 1, change, is_probe), staging, self.now
+            ProposeChange(ledger.round + 1, change, is_probe), pending_change, self.now
         )
         self.advance()
         return live_count

@@ -8,10 +8,10 @@ from unittest import mock
 import numpy as np
 import pytest
 
-from hubfleet.aggregation.manifest import Geometry
+from hubfleet.aggregation.manifest import ChunkLayout
 from hubfleet.aggregation.reduction import ReduceShard, ShardReducer
 from hubfleet.aggregation.vector_store import VectorStore
-from hubfleet.codec.checksum import Checksum, Projector
+from hubfleet.codec.checksum import Checksum, ChecksumCalculator
 from hubfleet.model.files import encode_weights
 from hubfleet.model.header import extract_header
 from hubfleet.model.layout import Layout
@@ -22,24 +22,24 @@ def test_mean_of_equal_large_integer_deltas_is_exact_in_any_number_of_groups(gro
     rng = np.random.default_rng(group_count)
     layout = Layout(extract_header(encode_weights({"count": np.zeros(1000, np.int64)})))
     vector = rng.integers(2**50, 2**53, 1000).astype(np.float64).tobytes()
-    geometry, counts = Geometry(len(vector)), rng.integers(1, 1000, (group_count, 3))
-    projector, shards = Projector(layout, geometry.chunk_size), []
+    chunk_layout, counts = ChunkLayout(len(vector)), rng.integers(1, 1000, (group_count, 3))
+    calculator, shards = ChecksumCalculator(layout, chunk_layout.chunk_size), []
     store = SimpleNamespace(
-        layout=layout, projector=projector, geometry=geometry, run_on_disk=asyncio.to_thread
+        layout=layout, calculator=calculator, chunk_layout=chunk_layout, run_on_disk=asyncio.to_thread
     )
     store.add_terms = partial(VectorStore.add_terms, store)
     reducer = ShardReducer(mock.Mock(), store, lambda round_number, offset, data: shards.append(bytes(data)))
 
-    async def sum_group(placement, terms, chunks):
+    async def sum_group(shard_map, terms, chunks):
         return layout.sum_weighted(0, [(pair, vector) for pair, _ in terms])
 
     reducer._sum_group = sum_group
     groups = tuple(
         ((), tuple(((share, share), b"") for share in row)) for row in (counts / counts.sum()).tolist()
     )
-    checksum = Checksum(projector.compute_checksum(vector).data, 4)
-    request = ReduceShard(1, 0, len(geometry.chunks), groups, checksum, None)
+    checksum = Checksum(calculator.compute_checksum(vector).data, 4)
+    request = ReduceShard(1, 0, len(chunk_layout.chunks), groups, checksum, None)
 
-    asyncio.run(reducer._reduce_shard(request, geometry.chunks))
+    asyncio.run(reducer._reduce_shard(request, chunk_layout.chunks))
 
     assert shards == [vector]

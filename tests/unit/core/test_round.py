@@ -9,7 +9,7 @@ from hubfleet.coordinator.round_timing import COMMIT_RESERVE_SECONDS, DEGRADED_B
 from hubfleet.ledger.bitmap import decode_bitmap, list_bits
 from hubfleet.ledger.record import Rejection
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS, Settings
-from hubfleet.overlay.plan import DraftProgress
+from hubfleet.overlay.plan import CandidateProgress
 from hubfleet.transport.channel import RefusedError
 from tests.unit.core.builders import commit_round, create_update
 from tests.unit.core.round_script import (
@@ -30,7 +30,7 @@ BACKUP_SECONDS = Settings().progress_window + REPLACEMENT_SECONDS
 
 def run_to_phase(phase, **options):
     script = RoundScript(**options)
-    steps = script.submit, script.return_shards, lambda: script.report_draft({RESULT: QUORUM})
+    steps = script.submit, script.return_shards, lambda: script.report_candidate({RESULT: QUORUM})
     for step in steps[: phase - Phase.COLLECT]:
         step()
     assert script.phase == phase
@@ -54,13 +54,13 @@ def test_round_passes_through_every_phase_without_waiting():
     shards = {hub: (item.first_chunk, item.chunk_count) for hub, item in script.shard_requests.items()}
     assert shards == {0: (0, 2), 1: (2, 2), 2: (4, 2)}
     script.return_shards(0, 2)
-    assert (script.phase, script.heartbeat.draft) == (Phase.REDUCE, None)
+    assert (script.phase, script.heartbeat.candidate) == (Phase.REDUCE, None)
     script.return_shards(1)
-    draft = script.heartbeat.draft
-    assert (script.phase, len(draft.delta.chunk_digests)) == (Phase.DISSEMINATE, 6)
-    script.report_draft({RESULT: QUORUM})
+    candidate = script.heartbeat.candidate
+    assert (script.phase, len(candidate.delta.chunk_digests)) == (Phase.DISSEMINATE, 6)
+    script.report_candidate({RESULT: QUORUM})
     assert (script.phase, script.heartbeat.proposal) == (Phase.ACCEPT, script.record.hash)
-    assert (script.record.body.model, script.record.body.delta) == (RESULT.model, draft.delta)
+    assert (script.record.body.model, script.record.body.delta) == (RESULT.model, candidate.delta)
     assert (script.list_included_peers(), script.now) == ([*PEERS], 0.0)
 
 
@@ -119,12 +119,12 @@ def test_round_does_not_wait_for_a_peer_that_will_not_contribute(flags):
 def test_round_without_updates_needs_no_shards_and_keeps_the_quorum_rule():
     script = RoundScript()
     script.run_until(lambda: script.phase != Phase.COLLECT)
-    assert (script.phase, script.shard_requests, script.heartbeat.draft.delta) == (
+    assert (script.phase, script.shard_requests, script.heartbeat.candidate.delta) == (
         Phase.DISSEMINATE,
         {},
         None,
     )
-    script.report_draft({RESULT: QUORUM})
+    script.report_candidate({RESULT: QUORUM})
     assert script.list_included_peers() == []
 
 
@@ -189,12 +189,12 @@ def test_fenced_peer_that_waits_for_the_commit_closes_the_round_early():
     assert script.run_until(lambda: script.phase == Phase.REDUCE) == script.settings.request_timeout
 
 
-def test_batches_are_grouped_by_their_placement():
+def test_batches_are_grouped_by_their_shard_map():
     script = RoundScript()
     script.submit(PEERS[:-1])
-    script.submit(PEERS[-1:], holders=(4, 5))
+    script.submit(PEERS[-1:], shard_owners=(4, 5))
     for request in script.shard_requests.values():
-        groups = {placement: len(terms) for placement, terms in request.groups}
+        groups = {shard_map: len(terms) for shard_map, terms in request.groups}
         assert groups == {((0, 2), (1, 2), (2, 2)): 6, ((4, 3), (5, 3)): 1}
         assert request.groups == script.shard_requests[0].groups
 
@@ -240,7 +240,7 @@ def test_time_for_resending_extends_the_round_but_ends_early_enough_to_commit():
     resend_seconds = script.run_until(lambda: script.phase == Phase.REDUCE)
     assert resend_seconds > 80_000_000 * len(PEERS) / 3 / 12.5e6, "the new hub receives a third of each batch"
     script.return_shards()
-    script.report_draft(is_advancing=True)
+    script.report_candidate(is_advancing=True)
     script.run_for(510.0 - first_close_time - resend_seconds)
     del script.flags[2]
     script.run_to_next_plan()
@@ -283,7 +283,7 @@ def test_lost_hub_is_replaced_at_its_index_under_a_new_plan(phase):
         script.round.check_collecting(old_plan_id)
     script.submit(script.flags)
     script.return_shards(0, 3, 2)
-    script.report_draft({RESULT: QUORUM})
+    script.report_candidate({RESULT: QUORUM})
     assert (script.record.body.hubs, script.list_included_peers()) == ((0, 3, 2), [*script.flags])
 
 
@@ -300,25 +300,25 @@ def test_hubs_that_fail_in_turn_do_not_postpone_the_close_for_ever():
 
 def test_lost_former_hub_is_excluded_and_the_hubs_stay():
     script = RoundScript()
-    script.submit([6], holders=(4, 5))
+    script.submit([6], shard_owners=(4, 5))
     del script.flags[4]
     script.run_to_next_plan()
     assert (script.heartbeat.hubs, list_excluded_peers(script)) == ((0, 1, 2), [4])
 
 
-@pytest.mark.parametrize(("failed_holder", "hubs"), [(None, (0, 3, 2)), (5, (0, 1, 2))])
-def test_failed_sum_excludes_its_holder_at_once(failed_holder, hubs):
+@pytest.mark.parametrize(("failed_shard_owner", "hubs"), [(None, (0, 3, 2)), (5, (0, 1, 2))])
+def test_failed_sum_excludes_its_shard_owner_at_once(failed_shard_owner, hubs):
     script = RoundScript()
     script.submit(PEERS[:-1])
-    script.submit(PEERS[-1:], holders=(4, 5))
-    script.fail_shard(1, failed_holder)
+    script.submit(PEERS[-1:], shard_owners=(4, 5))
+    script.fail_shard(1, failed_shard_owner)
     assert (script.phase, script.heartbeat.hubs, script.now) == (Phase.COLLECT, hubs, 0.0)
-    assert list_excluded_peers(script) == [failed_holder or 1]
+    assert list_excluded_peers(script) == [failed_shard_owner or 1]
 
 
-def test_failed_holder_without_chunks_of_the_shard_excludes_the_hub():
+def test_failed_shard_owner_without_chunks_of_the_shard_excludes_the_hub():
     script = run_to_phase(Phase.REDUCE)
-    script.fail_shard(1, failed_holder=5)
+    script.fail_shard(1, failed_shard_owner=5)
     assert (script.phase, script.heartbeat.hubs, list_excluded_peers(script)) == (
         Phase.COLLECT,
         (0, 3, 2),
@@ -337,7 +337,7 @@ def test_failover_after_an_early_close_waits_for_the_repeated_submissions():
     script.submit(PEERS[:-1])
     script.run_until(lambda: script.phase == Phase.REDUCE)
     script.return_shards()
-    script.report_draft({RESULT: QUORUM})
+    script.report_candidate({RESULT: QUORUM})
     assert script.list_included_peers() == [*PEERS[:-1]]
 
 
@@ -345,11 +345,11 @@ def test_hub_gets_a_backup_in_collect_once_most_sending_sites_report_it_as_slow(
     script = RoundScript()
     script.flags = dict.fromkeys(PEERS, USUAL_FLAGS | Flag.UPLOADING)
     for sender in (4, 5, 6, 6):
-        script.respond(slow_holders=((sender, 1),))
+        script.respond(slow_shard_owners=((sender, 1),))
     script.round.assignment.add_intake_rate(1, 0.0)
     script.advance()
     assert script.heartbeat.hubs == (0, 1, 2)
-    script.respond(slow_holders=((2, 1),))
+    script.respond(slow_shard_owners=((2, 1),))
     assert (script.heartbeat.hubs, list_excluded_peers(script)) == ((0, 3, 2), [1])
 
 
@@ -367,121 +367,125 @@ def test_slow_hub_gets_a_backup_in_reduce_and_the_next_one_gets_longer():
 
 def test_hub_whose_shard_does_not_leave_its_site_gets_a_backup_in_disseminate():
     script = run_to_phase(Phase.DISSEMINATE)
-    draft = script.heartbeat.draft
-    script.report_draft(exported_chunks=[0, 1, 2, 3])
+    candidate = script.heartbeat.candidate
+    script.report_candidate(exported_chunks=[0, 1, 2, 3])
     assert script.settings.progress_window < script.run_to_next_plan() < BACKUP_SECONDS
     assert (script.phase, script.heartbeat.hubs, list_excluded_peers(script)) == (
         Phase.COLLECT,
         (0, 1, 3),
         [2],
     )
-    assert script.heartbeat.draft == draft
+    assert script.heartbeat.candidate == candidate
 
 
 def test_hub_that_is_lost_after_exporting_its_shard_is_not_replaced():
     script = run_to_phase(Phase.DISSEMINATE)
     del script.flags[1]
-    script.report_draft(is_advancing=True)
+    script.report_candidate(is_advancing=True)
     script.run_for(script.settings.failure_timeout + 2.0)
-    script.report_draft({RESULT: QUORUM})
+    script.report_candidate({RESULT: QUORUM})
     assert script.record.body.hubs == (0, 1, 2)
 
 
-def start_backup_of_a_draft():
-    """The draft lacks the update of peer 6."""
+def start_backup_of_a_candidate():
+    """The candidate delta lacks the update of peer 6."""
     script = RoundScript()
     script.submit(PEERS[:-1])
     script.run_until(lambda: script.phase == Phase.REDUCE)
     script.return_shards()
-    script.report_draft(exported_chunks=[0, 1, 2, 3])
+    script.report_candidate(exported_chunks=[0, 1, 2, 3])
     script.run_to_next_plan()
-    return script, script.heartbeat.draft
+    return script, script.heartbeat.candidate
 
 
 @pytest.mark.parametrize("phase", [Phase.COLLECT, Phase.REDUCE])
-def test_earlier_draft_wins_if_a_quorum_reports_it_first(phase):
-    script, draft = start_backup_of_a_draft()
+def test_earlier_candidate_wins_if_a_quorum_reports_it_first(phase):
+    script, candidate = start_backup_of_a_candidate()
     script.submit(PEERS if phase == Phase.REDUCE else [6])
     assert script.phase == phase
-    script.report_draft({RESULT: QUORUM})
+    script.report_candidate({RESULT: QUORUM})
     assert (script.phase, script.record.body.delta, script.record.body.hubs) == (
         Phase.ACCEPT,
-        draft.delta,
+        candidate.delta,
         (0, 1, 2),
     )
     assert script.list_included_peers() == [*PEERS[:-1]]
 
 
 def test_backup_recomputes_the_same_delta_and_keeps_the_reports():
-    script, draft = start_backup_of_a_draft()
-    script.report_draft({RESULT: QUORUM[:-1]})
+    script, candidate = start_backup_of_a_candidate()
+    script.report_candidate({RESULT: QUORUM[:-1]})
     script.submit(reversed(PEERS))
     script.return_shards()
-    assert (script.heartbeat.draft.id, script.heartbeat.draft.hubs) == (draft.id, (0, 1, 3))
-    script.report_draft({RESULT: QUORUM[-1:]})
+    assert (script.heartbeat.candidate.id, script.heartbeat.candidate.hubs) == (candidate.id, (0, 1, 3))
+    script.report_candidate({RESULT: QUORUM[-1:]})
     assert script.list_included_peers() == [*PEERS[:-1]]
 
 
 def test_repeated_close_keeps_the_separated_peers():
-    script, _ = start_backup_of_a_draft()
+    script, _ = start_backup_of_a_candidate()
     script.round.admission.separated_peers = 1 << 6
     script.submit(PEERS[:-1])
     script.fail_shard(1)
     assert list_bits(decode_bitmap(script.heartbeat.separated_peers)) == [6]
 
 
-def test_reports_of_a_replaced_draft_do_not_count_for_the_next():
-    script, draft = start_backup_of_a_draft()
-    script.report_draft({RESULT: QUORUM[:-1]})
+def test_reports_of_a_replaced_candidate_do_not_count_for_the_next():
+    script, candidate = start_backup_of_a_candidate()
+    script.report_candidate({RESULT: QUORUM[:-1]})
     script.submit(PEERS[:3])
     script.run_until(lambda: script.phase == Phase.REDUCE)
     script.return_shards()
-    assert script.heartbeat.draft.id != draft.id
-    script.report_draft({RESULT: PEERS}, draft=draft)
-    script.report_draft({RESULT: QUORUM[-1:]})
+    assert script.heartbeat.candidate.id != candidate.id
+    script.report_candidate({RESULT: PEERS}, candidate=candidate)
+    script.report_candidate({RESULT: QUORUM[-1:]})
     assert script.record is None
-    script.report_draft({RESULT: QUORUM})
+    script.report_candidate({RESULT: QUORUM})
     assert script.list_included_peers() == [*PEERS[:3]]
 
 
 def succeed_coordinator(successor):
-    """The coordinator is lost once its draft has left the hubs. Return the new script and that draft."""
+    """The coordinator is lost once its candidate delta has left the hubs. Return the new script and that delta."""
     first = run_to_phase(Phase.REDUCE)
-    members = first.shard_requests[successor].members if successor in first.shard_requests else None
+    round_inputs = first.shard_requests[successor].round_inputs if successor in first.shard_requests else None
     first.return_shards()
     script = RoundScript(
-        live_peers=(), previous=first.heartbeat, members=members, now=7.0, ballot=(2, 0, successor, 0)
+        live_peers=(),
+        previous=first.heartbeat,
+        round_inputs=round_inputs,
+        now=7.0,
+        ballot=(2, 0, successor, 0),
     )
     script.flags = dict.fromkeys(PEERS[1:], USUAL_FLAGS)
-    return script, first.heartbeat.draft
+    return script, first.heartbeat.candidate
 
 
-def test_succeeding_hub_finishes_the_draft_without_a_submission():
-    script, draft = succeed_coordinator(1)
-    script.report_draft({RESULT: QUORUM[:-1]}, draft=draft)
-    assert (script.phase, script.heartbeat.draft) == (Phase.DISSEMINATE, draft)
-    script.report_draft({RESULT: QUORUM})
-    assert (script.record.body.delta, script.list_included_peers()) == (draft.delta, [*PEERS])
+def test_succeeding_hub_finishes_the_candidate_without_a_submission():
+    script, candidate = succeed_coordinator(1)
+    script.report_candidate({RESULT: QUORUM[:-1]}, candidate=candidate)
+    assert (script.phase, script.heartbeat.candidate) == (Phase.DISSEMINATE, candidate)
+    script.report_candidate({RESULT: QUORUM})
+    assert (script.record.body.delta, script.list_included_peers()) == (candidate.delta, [*PEERS])
 
 
-def test_succeeding_hub_proposes_a_reported_vote_instead_of_the_draft():
-    script, draft = succeed_coordinator(1)
-    script.draft_progress = DraftProgress(draft.id, b"", False, ((RESULT, QUORUM),))
+def test_succeeding_hub_proposes_a_reported_vote_instead_of_the_candidate():
+    script, candidate = succeed_coordinator(1)
+    script.candidate_progress = CandidateProgress(candidate.id, b"", False, ((RESULT, QUORUM),))
     script.respond(latest_vote=Vote((1, 0, 0, 0), b"voted"))
     assert (script.heartbeat.proposal, script.record) == (b"voted", None)
 
 
 def test_succeeding_hub_proposes_nothing_before_a_quorum_has_promised():
-    script, draft = succeed_coordinator(1)
+    script, candidate = succeed_coordinator(1)
     script.flags = dict.fromkeys(PEERS[1:], Flag.HEALTHY) | dict.fromkeys(QUORUM[1:], USUAL_FLAGS)
-    script.report_draft({RESULT: PEERS}, draft=draft)
+    script.report_candidate({RESULT: PEERS}, candidate=candidate)
     assert (script.phase, script.record) == (Phase.PREPARE, None)
 
 
-def test_successor_without_the_members_of_the_draft_collects_again():
-    script, draft = succeed_coordinator(5)
-    script.report_draft({RESULT: QUORUM}, draft=draft)
-    assert (script.phase, script.heartbeat.draft, script.record) == (Phase.COLLECT, None, None)
+def test_successor_without_the_members_of_the_candidate_collects_again():
+    script, candidate = succeed_coordinator(5)
+    script.report_candidate({RESULT: QUORUM}, candidate=candidate)
+    assert (script.phase, script.heartbeat.candidate, script.record) == (Phase.COLLECT, None, None)
 
 
 # DISSEMINATE and ACCEPT
@@ -490,10 +494,10 @@ def test_successor_without_the_members_of_the_draft_collects_again():
 def test_no_proposal_until_a_quorum_reports_the_same_result():
     script = run_to_phase(Phase.DISSEMINATE)
     for _ in range(2):  # A repeated report counts once.
-        script.report_draft({WRONG_RESULT: (0, 1, 2), RESULT: (3, 4, 5)})
+        script.report_candidate({WRONG_RESULT: (0, 1, 2), RESULT: (3, 4, 5)})
     script.run_for(30.0)
     assert (script.record, script.heartbeat.proposal) == (None, None)
-    script.report_draft({RESULT: (6,)})
+    script.report_candidate({RESULT: (6,)})
     assert script.record.body.model == RESULT.model
 
 
@@ -502,11 +506,11 @@ def test_report_of_a_peer_that_cannot_vote_does_not_count(flags):
     script = run_to_phase(Phase.DISSEMINATE)
     del script.flags[6]
     script.flags |= {6: flags} if flags else {}
-    script.report_draft({RESULT: (6,)})
+    script.report_candidate({RESULT: (6,)})
     script.run_for(script.settings.failure_timeout + 1.0)
-    script.report_draft({RESULT: QUORUM})
+    script.report_candidate({RESULT: QUORUM})
     assert script.record is None
-    script.report_draft({RESULT: (0,)})
+    script.report_candidate({RESULT: (0,)})
     assert script.phase == Phase.ACCEPT
 
 
@@ -527,14 +531,14 @@ def start_removal():
     assert script.propose_change(removed=(0, 1, 2)) == 4
     assert script.run_until(lambda: script.phase == Phase.REDUCE) == script.settings.heartbeat_interval
     script.return_shards()
-    script.report_draft({RESULT: range(5), WRONG_RESULT: (5,)})
+    script.report_candidate({RESULT: range(5), WRONG_RESULT: (5,)})
     assert script.record is None
     return script
 
 
 def test_change_is_proposed_once_a_quorum_of_the_new_roster_has_the_model():
     script = start_removal()
-    script.report_draft({RESULT: (6,)})
+    script.report_candidate({RESULT: (6,)})
     assert script.record.body.change.decode().removed == (0, 1, 2)
 
 
@@ -560,7 +564,7 @@ def test_probe_or_change_without_a_live_quorum_has_no_effect(live_count, is_prob
     script.run_for(10.0)
     script.submit(script.flags)
     script.return_shards()
-    script.report_draft({RESULT: script.flags})
+    script.report_candidate({RESULT: script.flags})
     assert script.record.body.change is None
 
 
@@ -575,14 +579,14 @@ def test_second_change_and_change_after_the_proposal_are_refused():
 
 
 @pytest.mark.parametrize("phase", [*Phase][1:])
-@pytest.mark.parametrize("outcome", [Outcome.STEPPED_DOWN, Outcome.OUTBID])
+@pytest.mark.parametrize("outcome", [Outcome.STEPPED_DOWN, Outcome.PREEMPTED])
 def test_coordinator_without_a_quorum_ends_its_ballot(phase, outcome):
     script = run_to_phase(phase)
     script.flags = dict.fromkeys(range(3), USUAL_FLAGS)
-    script.respond(higher_ballot=(9, 0, 5, 0) if outcome == Outcome.OUTBID else None)
+    script.respond(higher_ballot=(9, 0, 5, 0) if outcome == Outcome.PREEMPTED else None)
     assert script.run_until(lambda: script.outcome) <= 2 * script.settings.failure_timeout + 0.5
     assert (script.outcome, script.heartbeat.is_stepping_down) == (outcome, outcome == Outcome.STEPPED_DOWN)
-    assert script.round.highest_ballot_number == (9 if outcome == Outcome.OUTBID else 1)
+    assert script.round.highest_ballot_number == (9 if outcome == Outcome.PREEMPTED else 1)
 
 
 def test_higher_promise_of_a_minority_does_not_end_the_ballot():
@@ -596,12 +600,12 @@ def test_higher_promise_of_a_minority_does_not_end_the_ballot():
 @pytest.mark.parametrize("phase", [Phase.DISSEMINATE, Phase.ACCEPT])
 def test_coordinator_steps_down_after_a_stall(phase):
     script = run_to_phase(Phase.DISSEMINATE)
-    script.report_draft(is_advancing=True)
+    script.report_candidate(is_advancing=True)
     script.run_for(200.0)
-    script.report_draft({RESULT: QUORUM} if phase == Phase.ACCEPT else None)
+    script.report_candidate({RESULT: QUORUM} if phase == Phase.ACCEPT else None)
     stall_timeout = STALL_TIMEOUT_FACTOR * script.settings.failure_timeout
     assert script.run_until(lambda: script.outcome) == pytest.approx(stall_timeout, abs=2.5)
-    assert (script.phase, script.outcome, script.heartbeat.draft) == (phase, Outcome.STEPPED_DOWN, None)
+    assert (script.phase, script.outcome, script.heartbeat.candidate) == (phase, Outcome.STEPPED_DOWN, None)
 
 
 @pytest.mark.parametrize("cause", ["failed shard", "slow shard", "reported fault", "fence"])
@@ -623,6 +627,6 @@ def test_proposal_rejects_a_lost_update_unless_it_was_submitted_again():
     script.submit(PEERS[:6])
     script.run_until(lambda: script.phase == Phase.REDUCE)
     script.return_shards()
-    script.report_draft({RESULT: QUORUM})
+    script.report_candidate({RESULT: QUORUM})
     assert script.list_included_peers() == [*PEERS[:6]]
     assert script.record.body.rejections == (Rejection(create_update(6), "lost"),)

@@ -13,7 +13,7 @@ from tests.unit.core.test_round import BACKUP_SECONDS, QUORUM, list_excluded_pee
 def test_reported_hub_stays_while_it_receives_at_the_rate_of_its_link(intake_mbit, hubs):
     script = RoundScript(create_ledger(80_000_000))
     script.flags = dict.fromkeys(PEERS, USUAL_FLAGS | Flag.UPLOADING)
-    script.respond(slow_holders=tuple((sender, 1) for sender in QUORUM))
+    script.respond(slow_shard_owners=tuple((sender, 1) for sender in QUORUM))
     assert script.heartbeat.hubs == (0, 1, 2)
     for rate in (intake_mbit * 125_000, 0.0):
         script.round.assignment.add_intake_rate(1, rate)
@@ -24,7 +24,7 @@ def test_reported_hub_stays_while_it_receives_at_the_rate_of_its_link(intake_mbi
 def test_reported_hub_stays_if_only_a_slower_peer_can_replace_it():
     script = RoundScript(create_ledger(80_000_000, last_mbit=1.0))
     script.flags = {item: USUAL_FLAGS | Flag.UPLOADING | Flag.QUARANTINED * (2 < item < 6) for item in PEERS}
-    script.respond(slow_holders=tuple((sender, 1) for sender in QUORUM))
+    script.respond(slow_shard_owners=tuple((sender, 1) for sender in QUORUM))
     script.round.assignment.add_intake_rate(1, 5.0 * 125_000)
     script.advance()
     assert script.heartbeat.hubs == (0, 1, 2)
@@ -41,7 +41,7 @@ def test_overdue_hubs_are_replaced_together():
 def test_stall_of_all_hubs_excludes_their_former_hub():
     """With slow links, the progress rule expects no gain from a resend, and the stall timeout comes first."""
     script = RoundScript(create_ledger(model_size=80_000_000, last_mbit=8.0))
-    script.submit(holders=(5,))
+    script.submit(shard_owners=(5,))
     script.run_until(lambda: script.outcome or script.phase == Phase.COLLECT)
     assert (script.outcome, script.heartbeat.hubs, list_excluded_peers(script)) == (None, (0, 1, 2), [5])
 
@@ -49,7 +49,7 @@ def test_stall_of_all_hubs_excludes_their_former_hub():
 def test_hub_that_waits_for_a_former_hub_stays():
     script = RoundScript()
     script.submit(PEERS[:-1])
-    script.submit(PEERS[-1:], holders=(0, 5, 2))
+    script.submit(PEERS[-1:], shard_owners=(0, 5, 2))
     script.return_shards(0, 2)
     script.run_to_next_plan()
     assert (script.heartbeat.hubs, list_excluded_peers(script)) == ((0, 1, 2), [5])
@@ -71,7 +71,7 @@ def test_hub_that_reports_its_uplink_as_slow_is_replaced_if_others_are_faster(
     reporting_peers, collect_timeout, expected_hubs
 ):
     script = RoundScript(create_ledger(collect_timeout=collect_timeout))
-    script.respond(slow_holders=tuple((peer_id, peer_id) for peer_id in reporting_peers))
+    script.respond(slow_shard_owners=tuple((peer_id, peer_id) for peer_id in reporting_peers))
     script.run_for(5.0)
     assert (script.phase, script.heartbeat.hubs) == (Phase.COLLECT, expected_hubs)
 
@@ -93,7 +93,7 @@ def test_quarantined_coordinator_of_a_high_ballot_gives_its_shard_to_a_candidate
     assert (script.outcome, script.heartbeat.hubs, script.heartbeat.plan_id) == (None, expected_hubs, plan_id)
     script.submit()
     script.return_shards()
-    script.report_draft({RESULT: PEERS})
+    script.report_candidate({RESULT: PEERS})
     assert script.list_included_peers() == [*PEERS]
 
 

@@ -25,7 +25,7 @@ def test_round_whose_shards_fail_under_every_ballot_closes_without_batches():
         script.run_for(5.0)
         ballot = (script.ballot[0] + 1, 0, 0, 0)
         script = RoundScript(previous=script.heartbeat, now=script.now + 5.0, ballot=ballot)
-    script.report_draft({RESULT: PEERS})
+    script.report_candidate({RESULT: PEERS})
     assert script.list_included_peers() == []
     assert COMMIT_INTERVAL_SECONDS - 30 < script.now < COMMIT_INTERVAL_SECONDS
 
@@ -34,9 +34,9 @@ def test_slow_round_without_a_failover_keeps_its_batches():
     script = RoundScript()
     script.submit()
     script.return_shards()
-    script.report_draft(is_advancing=True)
+    script.report_candidate(is_advancing=True)
     script.run_for(2 * COMMIT_INTERVAL_SECONDS)
-    script.report_draft({RESULT: PEERS})
+    script.report_candidate({RESULT: PEERS})
     assert script.list_included_peers() == [*PEERS]
 
 
@@ -46,12 +46,12 @@ def test_slow_round_without_a_failover_keeps_its_batches():
 )
 def test_slow_round_with_a_spare_deferral_keeps_the_commit_interval(settings, is_deferred):
     """Unless the settings rule promise P5 out."""
-    script = RoundScript(create_ledger(**settings), spare_deferral_count=1)
+    script = RoundScript(create_ledger(**settings), remaining_deferral_count=1)
     script.submit()
     script.return_shards()
-    script.report_draft(is_advancing=True)
+    script.report_candidate(is_advancing=True)
     script.run_for(COMMIT_INTERVAL_SECONDS - 10)
-    script.report_draft({RESULT: PEERS})
+    script.report_candidate({RESULT: PEERS})
     assert script.list_included_peers() == ([] if is_deferred else [*PEERS])
 
 
@@ -72,7 +72,7 @@ def test_deferrals_are_renewed_only_by_a_round_with_batches_in_time(rounds, expe
         context.ledger.record.body.batches = [Mock()] * has_batches
         follower.commit_time, follower.heartbeat = now, Mock(late_failover_count=int(not has_batches))
         follower._measure_round(now := now + seconds)
-    assert follower.spare_deferral_count == expected_count
+    assert follower.remaining_deferral_count == expected_count
 
 
 @pytest.mark.parametrize("is_resent", [False, True])
@@ -101,7 +101,7 @@ def test_restarted_coordinator_closes_as_early_as_one_that_saw_the_commit(
     close_times = []
     for is_restarted in (False, True):
         script = RoundScript(
-            commit_round(ledger), open_time=300.0, spare_deferral_count=2, is_restarted=is_restarted
+            commit_round(ledger), open_time=300.0, remaining_deferral_count=2, is_restarted=is_restarted
         )
         script.submit(PEERS[:-1])
         close_times.append(script.run_until(lambda script=script: script.phase != Phase.COLLECT))

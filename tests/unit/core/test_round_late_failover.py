@@ -12,7 +12,7 @@ def assert_update_is_included_later(script, peer_id):
     """Commit the round of script without the update of peer_id, and 300 further rounds, and then submit it."""
     script.run_until(lambda: script.phase == Phase.REDUCE)
     script.return_shards()
-    script.report_draft({RESULT: tuple(script.flags)})
+    script.report_candidate({RESULT: tuple(script.flags)})
     assert peer_id not in script.list_included_peers()
     body = script.record.body
     record = script.ledger.build_record(script.ledger.record.body.model, batches=body.batches)
@@ -23,7 +23,7 @@ def assert_update_is_included_later(script, peer_id):
     later.submit([peer_id], staleness=ledger.round - script.ledger.round)
     later.run_until(lambda: later.phase == Phase.REDUCE)
     later.return_shards()
-    later.report_draft({RESULT: PEERS})
+    later.report_candidate({RESULT: PEERS})
     assert [update.key for update in later.record.updates] == [(peer_id, script.ledger.round)]
 
 
@@ -62,9 +62,15 @@ def test_successor_does_not_wait_for_a_dead_site_past_the_latest_close():
     first = close_late_round()
     first.return_shards()
     script = RoundScript(
-        first.ledger, PEERS[:6], first.heartbeat, first.round._draft[1], 555.0, (2, 0, 0, 0), open_time=530.0
+        first.ledger,
+        PEERS[:6],
+        first.heartbeat,
+        first.round._candidate[1],
+        555.0,
+        (2, 0, 0, 0),
+        open_time=530.0,
     )
-    del script.flags[2]  # A hub fails too, so the draft cannot finish.
+    del script.flags[2]  # A hub fails too, so the candidate delta cannot finish.
     script.run_until(lambda: script.phase == Phase.COLLECT)
     script.submit(script.flags)
     script.run_until(lambda: script.phase == Phase.REDUCE)
@@ -82,7 +88,7 @@ def test_accepted_update_of_a_dead_hub_does_not_override_the_latest_close():
 @pytest.mark.parametrize("max_staleness", [0, 288])
 def test_late_failover_closes_within_the_commit_interval_without_a_slow_update(max_staleness):
     """Peer 6 responds, but its resend does not arrive."""
-    script = close_late_round(max_staleness, spare_deferral_count=2)
+    script = close_late_round(max_staleness, remaining_deferral_count=2)
     for _ in range(2):
         script.fail_shard(script.heartbeat.hubs[-1])
         script.submit(PEERS[:6])

@@ -42,9 +42,9 @@ def test_relay_expects_exactly_the_updates_that_are_routed_through_it(site_size)
     trees = create_trees(site_size)
     expected_senders = {peer_id: [] for peer_id in trees}
     for peer_id, tree in trees.items():
-        holder = tree.list_holders(set())[0]
-        assert holder != peer_id
-        for relay in {holder, *trees[holder].list_ancestors()} - {peer_id}:
+        replica = tree.list_replicas(set())[0]
+        assert replica != peer_id
+        for relay in {replica, *trees[replica].list_ancestors()} - {peer_id}:
             expected_senders[relay].append(peer_id)
     assert {peer_id: sorted(tree.list_senders()) for peer_id, tree in trees.items()} == expected_senders
 
@@ -65,4 +65,4 @@ def test_root_rotates_with_the_base_round():
 
 def test_only_peer_of_a_site_has_no_route_inside_it():
     tree = SiteTree([7], 0, 7)
-    assert tree.list_holders(set()) == tree.list_upstream(set()) == tree.list_senders() == []
+    assert tree.list_replicas(set()) == tree.list_upstream(set()) == tree.list_senders() == []

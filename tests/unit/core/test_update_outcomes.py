@@ -37,7 +37,7 @@ class RemoteHistory:
         self.record = EncodedRecord.encode(body)
         self._bitmap = build_key_index(self.record)[0]
 
-    async def query_record_holder(self, round_number, request, response_type):
+    async def query_record_replica(self, round_number, request, response_type):
         data = msgspec.msgpack.encode({round_number - 1: self._bitmap})
         self.received_bytes += len(data)
         return msgspec.msgpack.decode(data, type=response_type)

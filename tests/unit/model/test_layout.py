@@ -69,7 +69,7 @@ def test_delta_file_gives_the_same_vector_as_subtraction():
 def test_vector_has_the_float64_section_first():
     layout, _ = create_model(a=np.zeros(1, np.float16), b=np.zeros(2, np.int8))
     vector = layout.decode_delta_file(encode_weights({"a": np.float16([3]), "b": np.int8([1, -2])}))
-    assert layout.wide_size == 16
+    assert layout.float64_size == 16
     assert vector == np.float64([1, -2]).tobytes() + np.float32([3]).tobytes()
 
 
@@ -91,16 +91,21 @@ def test_sum_equals_a_float64_reference_for_any_range_size(range_size):
     deltas = [
         (generator.random(), generator.normal(size=20), generator.random(length, "f4")) for _ in range(7)
     ]
-    vectors = [(coefficient, wide.tobytes() + narrow.tobytes()) for coefficient, wide, narrow in deltas]
+    vectors = [
+        (coefficient, float64_section.tobytes() + float32_section.tobytes())
+        for coefficient, float64_section, float32_section in deltas
+    ]
     actual = b"".join(
         layout.sum_weighted(
             offset, ((weight, data[offset : offset + range_size]) for weight, data in vectors)
         )
         for offset in range(0, layout.vector_size, range_size)
     )
-    expected_wide = sum(coefficient * wide for coefficient, wide, _ in deltas)
-    expected_narrow = sum(coefficient * narrow.astype(np.float64) for coefficient, _, narrow in deltas)
-    assert actual == expected_wide.tobytes() + expected_narrow.astype(np.float32).tobytes()
+    expected_float64 = sum(coefficient * float64_section for coefficient, float64_section, _ in deltas)
+    expected_float32 = sum(
+        coefficient * float32_section.astype(np.float64) for coefficient, _, float32_section in deltas
+    )
+    assert actual == expected_float64.tobytes() + expected_float32.astype(np.float32).tobytes()
 
 
 def test_sum_consumes_terms_lazily_and_accumulates_in_float64():

@@ -13,7 +13,7 @@ from hubfleet.api.schema import Status
 from hubfleet.archive.space import is_archive_full
 from hubfleet.consensus.messages import Condition, Heartbeat
 from hubfleet.ledger.bitmap import decode_bitmap, list_bits
-from hubfleet.ledger.genesis import FOUNDING_WINDOW_HOURS
+from hubfleet.ledger.genesis import BOOTSTRAP_WINDOW_HOURS
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS, Roster
 from hubfleet.provisioning.validation import CATCH_UP_SECONDS
@@ -231,7 +231,7 @@ def _describe_progress(observation: Observation) -> tuple[Phase, str]:
     if observation.status.fork and observation.status.fork.is_stopped:
         return "forked", "this peer is stopped by a fork"
     if observation.status.is_fleet_unfounded:
-        return "waiting_for_start", _describe_founding(observation)
+        return "waiting_for_start", _describe_bootstrap(observation)
     if fleet_status is None:
         return "no_coordinator", "no coordinator answers"
     if len(observation.live_peers) < roster.quorum_size:
@@ -269,13 +269,13 @@ def _describe_progress(observation: Observation) -> tuple[Phase, str]:
     return "waiting_for_updates", f"{name} has {updates}, and closes within {time_left}"
 
 
-def _describe_founding(observation: Observation) -> str:
+def _describe_bootstrap(observation: Observation) -> str:
     if observation.ledger.round:
         return "the new peers of the recovery wait for `hubfleet start`"
     if names := format_list(observation.blocking_peers):
         return (
             "the fleet waits for `hubfleet start` if no peer has ever trained, since these peers lack an unused "
-            f"data/ from a `hubfleet init` within {FOUNDING_WINDOW_HOURS} hours of their clocks: {names}"
+            f"data/ from a `hubfleet init` within {BOOTSTRAP_WINDOW_HOURS} hours of their clocks: {names}"
         )
     names = format_list(observation.awaited_peers) or "every peer"
     return f"the fleet waits for {names}, or for `hubfleet start` if no peer has ever trained"

@@ -111,7 +111,7 @@ class Routes:
         async with self._verification_slots.acquire(request):
             await self._peer.check_committed(round_number := _parse_round(request))
             return create_json_response(
-                await self._peer.components.symbols.survey.measure_margin(round_number)
+                await self._peer.components.symbols.counter.measure_margin(round_number)
             )
 
     async def restore_round(self, request: web.Request) -> web.Response:

@@ -45,7 +45,7 @@ class MemberRoutes:
             web.post("/v1/changes", self.submit_change),
             web.post("/v1/certificates", self.relay_renewals),
             web.get("/v1/start", self.get_start_status, allow_head=False),
-            web.post("/v1/start", self.found_fleet),
+            web.post("/v1/start", self.bootstrap_fleet),
             web.get("/v1/recovery/survey", self.get_recovery_status, allow_head=False),
             web.post("/v1/recovery/freeze", self.freeze_survivors),
             web.post("/v1/recovery/install", self.install_recovery),
@@ -120,12 +120,12 @@ class MemberRoutes:
 
     async def get_start_status(self, request: web.Request) -> web.Response:
         await self._peer.wait_for_start()
-        return create_msgpack_response(await self._peer.founding.collect_start_status())
+        return create_msgpack_response(await self._peer.bootstrap.collect_start_status())
 
-    async def found_fleet(self, request: web.Request) -> web.Response:
+    async def bootstrap_fleet(self, request: web.Request) -> web.Response:
         order = await read_msgpack_body(request, StartOrder)
         await self._peer.wait_for_start()
-        return create_msgpack_response(await self._peer.founding.found_fleet(order))
+        return create_msgpack_response(await self._peer.bootstrap.bootstrap_fleet(order))
 
     async def get_recovery_status(self, request: web.Request) -> web.Response:
         text = read_query(request, ("verify_from",)).get("verify_from", "0")

@@ -66,7 +66,7 @@ def start_and_train(workload: Workload) -> tuple[Path, int]:
     return image_directory, workload.run_rounds(2)
 
 
-def test_status_of_waiting_reimaged_peers_names_a_remedy_that_prevents_a_second_founding(
+def test_status_of_waiting_reimaged_peers_names_a_remedy_that_prevents_a_second_bootstrap(
     create_workload: WorkloadFactory,
 ) -> None:
     workload = create_workload(peer_count=4, start=False, collect_timeout=NO_COLLECT_TIMEOUT)
@@ -250,7 +250,7 @@ def test_status_names_the_unused_directories_that_wait_for_a_quorum(create_workl
     (via, founder, absent), unused = fleet.names[:3], fleet.names[3:]
     fleet.start(via, founder, absent)
     workload.get_status(via)
-    fleet.found_fleet(via)
+    fleet.bootstrap_fleet(via)
     workload.wait_until_voting(via, founder, absent)
     fleet.kill(via, founder, absent)
 
@@ -289,6 +289,6 @@ def test_recovered_fleet_continues_before_all_its_new_peers_have_started(
         fleet.clients["new-0"] = Client.from_peer_directory(report["directories"][0])
         fleet.names.append("new-0")
         workload.get_status("new-0")
-        fleet.found_fleet("new-0")
+        fleet.bootstrap_fleet("new-0")
         workload.wait_until_voting(*survivors, "new-0")
         assert workload.run_rounds(names=[*survivors, "new-0"]) > latest_round + 1

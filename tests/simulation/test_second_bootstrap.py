@@ -6,7 +6,7 @@ import pytest
 
 from hubfleet.dissemination.ledger_transfer import LedgerTransfer
 from hubfleet.recovery.branch_comparison import BranchComparison
-from simulator.faults.founding import HOUR_SECONDS
+from simulator.faults.bootstrap import HOUR_SECONDS
 from tests.simulation.test_forks import (
     list_hashes,
     recover_fleet,
@@ -62,7 +62,7 @@ def test_reimaged_first_roster_does_not_found_the_fleet_again(offset_hours):
             assert not host.get_status().fork
 
 
-def test_second_founding_within_a_day_is_reported_and_stops_both_branches():
+def test_second_bootstrap_within_a_day_is_reported_and_stops_both_branches():
     with reimage_first_roster((0, 0, 0)) as simulation:
         founders, added = simulation.hosts[:3], simulation.hosts[3:]
 
@@ -91,7 +91,7 @@ def test_reimaged_first_roster_that_first_meets_a_lagging_member_does_not_stop_t
         commit_change(simulation, founders[0], added_count=2)
         others = simulation.list_other_hosts([*founders, lagging])
         run_rounds(simulation, [*founders, *others], 2)
-        simulation.monitor.checkers.clear()  # Three of the five holders of each old round are erased.
+        simulation.monitor.checkers.clear()  # Three of the five replicas of each old round are erased.
         stop_hosts(others)
         for host in founders:
             host.restore_unused_bundle()

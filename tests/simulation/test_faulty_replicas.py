@@ -1,4 +1,4 @@
-"""An archive holder whose disk misbehaves neither rewrites its copies without end nor keeps pruned ones."""
+"""An archive replica whose disk misbehaves neither rewrites its copies without end nor keeps pruned ones."""
 
 from collections import Counter
 
@@ -7,7 +7,7 @@ from tests.simulation.test_membership import commit_change, run_fleet, run_round
 ROUND_COUNT = 8
 
 
-def test_holder_that_cannot_read_its_copies_back_leaves_them_to_other_peers():
+def test_replica_that_cannot_read_its_copies_back_leaves_them_to_other_peers():
     with run_fleet(3, 3, 3) as simulation:
         faulty, *healthy = simulation.hosts
         write_counts = Counter()

@@ -24,7 +24,7 @@
 #ifndef IS_WIPED
 #define IS_WIPED 0
 #endif
-/* The founding window can end. */
+/* The bootstrap window can end. */
 #ifndef HAS_CLOCK
 #define HAS_CLOCK 0
 #endif
@@ -100,7 +100,7 @@ typedef Peer {
 };
 
 Peer peers[5];
-bit is_expired;                     /* the clocks have left the founding window */
+bit is_expired;                     /* the clocks have left the bootstrap window */
 bit has_seen_commit;                /* the admin directory's record */
 
 /* The generation that writes a registry. */

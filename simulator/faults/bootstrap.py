@@ -12,7 +12,7 @@ from simulator.operator import send_start_order
 
 HOUR_SECONDS = 3600.0
 EXPIRED_OFFSET_HOURS = (-50 * 8760, -72, 24.01, 8760)
-"""Offsets with which a wall clock is outside the founding window for a whole run."""
+"""Offsets with which a wall clock is outside the bootstrap window for a whole run."""
 
 
 def run_start_command(context: FaultContext) -> Steps:
@@ -40,7 +40,7 @@ def run_start_command(context: FaultContext) -> Steps:
         yield from disturb_change(context)
 
 
-def found_without_minority(context: FaultContext) -> Steps:
+def bootstrap_without_minority(context: FaultContext) -> Steps:
     fleet = context.fleet
     absent = context.sample_hosts(context.rng.randint(1, len(fleet.hosts) - fleet.quorum_size))
     for host in absent:
@@ -50,7 +50,7 @@ def found_without_minority(context: FaultContext) -> Steps:
     yield from processes.restart_hosts(context, absent)
 
 
-def found_after_window(context: FaultContext) -> Steps:
+def bootstrap_after_window(context: FaultContext) -> Steps:
     """A new fleet starts late, with a wrong clock, or with an empty data directory on every host."""
     fleet, rng = context.fleet, context.rng
     if rng.random() < 0.3:
@@ -65,7 +65,7 @@ def found_after_window(context: FaultContext) -> Steps:
 
 
 def shift_wall_clocks(context: FaultContext) -> Steps:
-    """A clock never returns into the founding window, which the guarantees exclude for re-imaged founders."""
+    """A clock never returns into the bootstrap window, which the guarantees exclude for re-imaged founders."""
     for host in context.select_targets():
         host.set_wall_clock_offset(context.rng.choice(EXPIRED_OFFSET_HOURS) * HOUR_SECONDS)
         yield context.rng.uniform(0.0, context.heartbeat)

@@ -1,4 +1,4 @@
-"""Checks spec/founding.pml with spin. `pytest -rP` prints the state count of each search."""
+"""Checks spec/bootstrap.pml with spin. `pytest -rP` prints the state count of each search."""
 
 from pathlib import Path
 
@@ -12,7 +12,7 @@ from tests.spec.test_commit_model import (
     search_model,
 )
 
-MODEL_NAME = "founding.pml"
+MODEL_NAME = "bootstrap.pml"
 CONFIGURATIONS: dict[str, Defines] = {
     "start": {"MAX_STARTS": 1},
     "late_reimage": {"HAS_CLOCK": 1, "FAULTY_PEERS": make_peer_set(0, 1, 2), "MAX_REIMAGES": 3},

@@ -10,7 +10,7 @@ from hubfleet.ledger.roster import Settings
 from hubfleet.membership.bootstrap import sign_start_order
 from hubfleet.storage.durable import decode_with_checksum, encode_with_checksum
 from simulator import Simulation, store
-from simulator.faults.founding import HOUR_SECONDS
+from simulator.faults.bootstrap import HOUR_SECONDS
 from simulator.keyring import sign_as_admin
 from simulator.operator import send_start_order
 from tests.simulation.test_scenarios import create_config, start_fleet
@@ -53,7 +53,7 @@ def test_power_loss_between_the_claims_of_the_founders_strands_nobody(host_count
         start_hosts(simulation, hosts)
         if is_one_lost:
             assert all(host.get_status().is_fleet_unfounded for host in hosts)
-            simulation.found_fleet(hosts[0])
+            simulation.bootstrap_fleet(hosts[0])
 
         simulation.wait_for_round(1, hosts)
         assert_nobody_is_fenced(hosts)
@@ -79,19 +79,19 @@ def test_interrupted_start_can_be_repeated_but_not_replayed(claim_count):
     with Simulation(create_config(2, 2, 1)) as simulation:
         founders, via = simulation.hosts[:3], simulation.hosts[0]
         start_hosts(simulation, founders)
-        start_status = simulation.call_peer(via, lambda peer: peer.founding.collect_start_status())
+        start_status = simulation.call_peer(via, lambda peer: peer.bootstrap.collect_start_status())
         order = sign_start_order(start_status, sign_as_admin)
-        via.loop.create_task(via.peer.founding.found_fleet(order))
+        via.loop.create_task(via.peer.bootstrap.bootstrap_fleet(order))
         run_until_durable(simulation, lambda state: not state.is_unused, claim_count)
         for host in founders:
             host.lose_power()
         start_hosts(simulation, founders)
 
         with pytest.raises(InvalidSignatureError):
-            simulation.call_peer(via, lambda peer: peer.founding.found_fleet(order))
+            simulation.call_peer(via, lambda peer: peer.bootstrap.bootstrap_fleet(order))
         assert not any(host.get_status().is_voter for host in founders)
 
-        simulation.found_fleet(founders[1])
+        simulation.bootstrap_fleet(founders[1])
         simulation.wait_for_round(1, founders)
         simulation.finish()
 
@@ -99,7 +99,7 @@ def test_interrupted_start_can_be_repeated_but_not_replayed(claim_count):
 def test_start_is_refused_while_a_founder_without_any_round_is_reachable():
     with Simulation(create_config(2, 2, 1)) as simulation:
         start_hosts(simulation, simulation.hosts[:4])
-        simulation.found_fleet(simulation.hosts[0])
+        simulation.bootstrap_fleet(simulation.hosts[0])
         lagging, reimaged, absent, late = (
             simulation.hosts[0],
             simulation.hosts[1],
@@ -117,7 +117,7 @@ def test_start_is_refused_while_a_founder_without_any_round_is_reachable():
 
         for via in (lagging, reimaged, late):
             with pytest.raises(ConflictError, match="already started"):
-                simulation.found_fleet(via)
+                simulation.bootstrap_fleet(via)
 
         assert reimaged.get_status().fence_reason and late.get_status().round is None
         simulation.finish()
@@ -127,7 +127,7 @@ def test_late_peer_is_recognized_after_a_reimage_although_no_record_lists_it():
     with Simulation(create_config(2, 2, 1, settings=Settings(), training_time=100.0)) as simulation:
         *founders, late = simulation.hosts
         start_hosts(simulation, founders)
-        simulation.found_fleet(founders[0])
+        simulation.bootstrap_fleet(founders[0])
         start_hosts(simulation, [late])
         assert late.get_status().is_voter and simulation.history.latest_round == 0
 
@@ -186,7 +186,7 @@ def test_start_is_refused_while_only_the_rounds_of_a_damaged_store_show_the_hist
         assert damaged.ledger.round == 0
 
         with pytest.raises(ConflictError, match="already started"):
-            simulation.found_fleet(reimaged[0])
+            simulation.bootstrap_fleet(reimaged[0])
 
 
 def test_box_without_a_data_directory_joins_a_fleet_that_start_has_founded():
@@ -194,7 +194,7 @@ def test_box_without_a_data_directory_joins_a_fleet_that_start_has_founded():
         simulation.hosts[0].wipe_disk()
         start_hosts(simulation, simulation.hosts)
 
-        simulation.found_fleet(simulation.hosts[1])
+        simulation.bootstrap_fleet(simulation.hosts[1])
 
         simulation.finish()
 
@@ -226,7 +226,7 @@ def test_fleet_waits_for_start_if_any_clock_is_outside_the_window(offset_hours, 
         assert_fleet_waits(simulation, simulation.hosts)
         assert all(read_state(host).is_unused for host in simulation.hosts)
 
-        simulation.found_fleet(simulation.hosts[-1])
+        simulation.bootstrap_fleet(simulation.hosts[-1])
         simulation.finish()
 
 
@@ -245,7 +245,7 @@ def test_late_peer_joins_a_running_fleet_with_any_clock():
     with Simulation(create_config(2, 2, 1)) as simulation:
         *founders, late = simulation.hosts
         start_hosts(simulation, founders)
-        simulation.found_fleet(founders[0])
+        simulation.bootstrap_fleet(founders[0])
         late.set_wall_clock_offset(8760 * HOUR_SECONDS)
 
         start_hosts(simulation, [late])
@@ -268,7 +268,7 @@ def test_start_founds_a_fleet_whose_data_directories_are_all_empty(claim_count):
                 host.lose_power()
             start_hosts(simulation, hosts)
 
-        simulation.found_fleet(hosts[1])
+        simulation.bootstrap_fleet(hosts[1])
 
         simulation.wait_for_round(1, hosts)
         simulation.finish()
@@ -284,9 +284,9 @@ def test_start_does_not_count_empty_stores_while_a_member_is_absent():
         start_hosts(simulation, wiped)
 
         with pytest.raises(ConflictError, match="counts only while every member runs"):
-            simulation.found_fleet(wiped[0])
+            simulation.bootstrap_fleet(wiped[0])
         start_hosts(simulation, [witness])
         with pytest.raises(ConflictError, match="already started"):
-            simulation.found_fleet(wiped[0])
+            simulation.bootstrap_fleet(wiped[0])
 
         assert all(host.get_status().fence_reason for host in wiped)

@@ -35,18 +35,18 @@ def test_removal_of_two_absent_peers_in_different_sites_is_refused():
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
-def test_drained_peer_is_no_second_holder_for_an_owner_that_the_drain_missed(is_restarted):
+def test_drained_peer_is_no_second_replica_for_an_owner_that_the_drain_missed(is_restarted):
     with run_fleet(2, 3, 3, is_audited=False) as simulation:
-        (owner, holder), others = simulation.hosts[:2], simulation.hosts[2:]
+        (owner, replica), others = simulation.hosts[:2], simulation.hosts[2:]
         simulation.workload.is_submitting = False
         simulation.wait_for_round(simulation.history.latest_round + 3, simulation.hosts)
         owner.kill()
-        submit_change(simulation, others[0], removed=[owner, holder], abandoned_update_owners=(owner.id,))
-        simulation.run_until(lambda: holder.disk.files.find_inode("draining"), 60, "the drain")
-        simulation.partition([owner, holder], others)
+        submit_change(simulation, others[0], removed=[owner, replica], abandoned_update_owners=(owner.id,))
+        simulation.run_until(lambda: replica.disk.files.find_inode("draining"), 60, "the drain")
+        simulation.partition([owner, replica], others)
         if is_restarted:
-            holder.kill()
-        for host in (holder, owner):
+            replica.kill()
+        for host in (replica, owner):
             host.start()
         simulation.run_for(20)
         with pytest.raises(UnavailableError, match="no second peer"):
@@ -85,7 +85,7 @@ def test_removed_peers_acknowledge_nothing_once_they_are_locked_out(is_cut_off_l
 @pytest.mark.parametrize("is_restarted", [False, True])
 def test_locked_out_peer_acknowledges_no_retry(is_restarted):
     with run_fleet(2, 3, 3, is_audited=False) as simulation:
-        owner, holder = pair = simulation.hosts[:2]
+        owner, replica = pair = simulation.hosts[:2]
         simulation.workload.is_submitting = False
         simulation.wait_for_round(simulation.history.latest_round + 3, simulation.hosts)
         for host in pair:
@@ -97,7 +97,7 @@ def test_locked_out_peer_acknowledges_no_retry(is_restarted):
         with pytest.raises(UnavailableError, match="no second peer"):
             submit_update(simulation, owner)
         simulation.heal_partition(cut_id)
-        holder.start()
+        replica.start()
         simulation.run_until(lambda: all(host.get_status().denial_reason for host in pair), 90, "the denials")
         simulation.partition(pair, simulation.list_other_hosts(pair))
         simulation.run_for(70)
@@ -130,21 +130,21 @@ def test_request_that_waits_during_the_lock_out_is_not_acknowledged():
 @pytest.mark.parametrize("is_restarted", [False, True])
 def test_roster_change_from_before_the_removal_does_not_end_the_lock_out(is_restarted):
     with run_fleet(2, 3, 3, is_audited=False) as simulation:
-        (owner, holder), via = simulation.hosts[:2], simulation.hosts[-1]
+        (owner, replica), via = simulation.hosts[:2], simulation.hosts[-1]
         simulation.workload.is_submitting = False
         owner.kill()
         change_round = commit_change(simulation, via, pruned_round_count=1)
-        simulation.wait_for_round(change_round + 1, [holder])
-        holder.kill()
-        commit_change(simulation, via, removed=[owner, holder], abandoned_update_owners=(0, 1))
+        simulation.wait_for_round(change_round + 1, [replica])
+        replica.kill()
+        commit_change(simulation, via, removed=[owner, replica], abandoned_update_owners=(0, 1))
         owner.start()
         simulation.run_until(lambda: owner.get_status().denial_reason, 60, "the denial")
-        simulation.partition([owner, holder], simulation.list_other_hosts([owner, holder]))
+        simulation.partition([owner, replica], simulation.list_other_hosts([owner, replica]))
         if is_restarted:
             simulation.run_for(1)
             owner.kill()
             owner.start()
-        holder.start()
+        replica.start()
         simulation.run_for(90)
         assert owner.ledger.roster.version == 1
 
@@ -154,14 +154,14 @@ def test_roster_change_from_before_the_removal_does_not_end_the_lock_out(is_rest
 
 def test_isolated_pair_acknowledges_after_a_restart_during_a_lower_max_staleness():
     with run_fleet(2, 3, 3, is_audited=False) as simulation:
-        owner, holder = pair = simulation.hosts[:2]
+        owner, replica = pair = simulation.hosts[:2]
         simulation.workload.is_submitting = False
         simulation.wait_for_round(simulation.history.latest_round + 3, simulation.hosts)
         settings = msgspec.structs.replace(simulation.settings, max_staleness=2)
         submit_change(simulation, simulation.hosts[-1], settings=settings)
         simulation.run_for(simulation.settings.heartbeat_interval / 4)
         owner.kill()
-        simulation.run_until(lambda: holder.ledger.roster.version == 1, 120, "the change")
+        simulation.run_until(lambda: replica.ledger.roster.version == 1, 120, "the change")
         simulation.partition(pair, simulation.list_other_hosts(pair))
         owner.start()
         simulation.run_for(60)
@@ -173,12 +173,12 @@ def test_isolated_pair_acknowledges_after_a_restart_during_a_lower_max_staleness
 def test_earlier_roster_change_does_not_end_the_drain_of_a_marker(marker):
     """Release 0.3.0 wrote b"settings:1" before a lower max_staleness."""
     with run_fleet(2, 3, 3, is_audited=False) as simulation:
-        owner, holder = pair = simulation.hosts[:2]
+        owner, replica = pair = simulation.hosts[:2]
         simulation.workload.is_submitting = False
         simulation.wait_for_round(simulation.history.latest_round + 3, simulation.hosts)
         owner.kill()
         change_round = commit_change(simulation, simulation.hosts[-1], pruned_round_count=1)
-        simulation.wait_for_round(change_round, [holder])
+        simulation.wait_for_round(change_round, [replica])
         simulation.partition(pair, simulation.list_other_hosts(pair))
         owner.disk.files.overwrite_file("draining", marker)
         owner.start()
