@@ -123,24 +123,34 @@ def test_recovery_by_removed_peers_stops_the_fleet_only_until_one_more_command(i
             assert bridge.ledger.epoch == FIRST_EPOCH
 
 
+@pytest.mark.parametrize("is_stalled", [False, True])
 @pytest.mark.parametrize(("rounds_apart", "has_fenced_member"), [(0, False), (6, False), (6, True)])
-def test_mistaken_recovery_of_a_cut_off_minority_is_undone_without_loss(rounds_apart, has_fenced_member):
-    """With has_fenced_member, the majority is a quorum, but its intact peers are none."""
+def test_mistaken_recovery_of_a_cut_off_minority_is_undone_without_loss(
+    rounds_apart, has_fenced_member, is_stalled
+):
+    """With has_fenced_member, the majority is a quorum, but its intact peers are none.
+
+    A majority that commits until its suspension may hold no update then. With is_stalled, it always holds some.
+    """
     with open_simulation(3, 5) as simulation:
         minority, majority = simulation.hosts[:3], simulation.hosts[3:]
         allow_several_histories(simulation)
-        simulation.partition(minority, majority)
+        cut_id = simulation.partition(minority, majority)
         simulation.run_for(30.0)
         draft = recover_fleet(simulation, minority[0])
         wait_for_rounds(simulation, minority, draft.parent.round + 1 + rounds_apart)
-        simulation.heal_all()
+        if is_stalled:
+            simulation.partition(majority[:2], majority[2:])
+            simulation.run_for(30.0)
+        simulation.heal_partition(cut_id)
         wait_until_suspended(simulation, majority)
+        simulation.heal_all()
         update_ids = {
             update_id
             for host in majority
             for update_id in simulation.call_peer(host, lambda peer: peer.list_held_updates())
         }
-        assert update_ids
+        assert update_ids or not is_stalled
         if has_fenced_member:
             restart_wiped_member(simulation, majority[-1], simulation.hosts)
         simulation.run_until(lambda: majority[0].get_status().denial_reason, 60, "a denial")
