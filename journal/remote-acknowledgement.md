@@ -12,5 +12,7 @@
   seed 810000452 showed updates that had been acknowledged earlier staying deferred beside a quorum, since the second copy was also their only path to the hubs.
   Once every remote candidate has failed, the owner now also hands the update to a relay of its site. That copy acknowledges nothing; the commit does.
   Destroying that site destroys a majority, which no setting covers.
+- **A last copy that reaches no other site** stayed alone although its site had a second disk (seed 900000418). It now goes to a neighbour in the site as the last resort, and
+  the search for another site goes on.
 - **One site.** `init` and `members` refuse it. A recovery must not be refused, so it resets the setting and says so.
 - **Tests.** `tests/simulation/test_remote_acknowledgement.py`, and the simulator's `destroy_site`, `change_acknowledgement` and `remote copy` checker.

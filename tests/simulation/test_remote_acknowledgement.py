@@ -105,6 +105,23 @@ def test_replacement_is_outside_the_site_of_the_remaining_copy(site_sizes, is_ow
         assert len(set(list_replica_sites(simulation, update_id))) == 2
 
 
+def test_last_copy_in_a_cut_off_site_gets_a_second_disk_there_and_a_remote_one_later():
+    with run_fleet() as simulation:
+        update_id = find_update(simulation, simulation.hosts[0])
+        owner, replica = list_replicas(simulation.hosts, update_id)
+        site = [host for host in simulation.hosts if host.site == replica.site]
+        cut_id = simulation.partition(site, simulation.list_other_hosts(site))
+        owner.wipe_disk()
+
+        simulation.run_for(60.0)
+        assert list_replica_sites(simulation, update_id) == [replica.site] * 2
+
+        simulation.heal_partition(cut_id)
+        simulation.run_until(
+            lambda: len(set(list_replica_sites(simulation, update_id))) == 2, 120, "the remote copy"
+        )
+
+
 def test_cut_off_site_acknowledges_only_after_its_link_returns():
     with run_fleet() as simulation:
         simulation.workload.is_submitting = False

@@ -73,10 +73,8 @@ class ReplicaRepair:
                 return False
             return bool(excluded) or peer_id == update.peer or self._routes.may_hold_other_copy(peer_id)
 
-        groups = [
-            list(filter(is_usable, group))
-            for group in (known_replicas, *self._routes.list_standby_groups(*update.key, excluded))
-        ]
+        all_groups = known_replicas, *self._routes.list_standby_groups(*update.key, excluded)
+        groups = [list(filter(is_usable, group)) for group in all_groups]
         copy_to_first = partial(self._copy_to_first, entry, is_for_removal=bool(excluded))
         is_standby = has_owner_answered = False
         failed: dict[int, None] = {}
@@ -99,6 +97,10 @@ class ReplicaRepair:
         replica = await copy_to_first(list(failed), may_forward=True)
         if replica is None and may_copy and has_owner_answered:  # That adds no path, but a second disk.
             replica = await copy_to_first([update.peer])
+        if replica is None and may_copy and not excluded:
+            # Settings.acknowledgement rules these out, so the next call looks for another site again.
+            same_site = [item for item in (*known_replicas, *all_groups[-1]) if not is_usable(item)]
+            replica = await copy_to_first(list(dict.fromkeys(same_site)))
         if replica is not None:
             entry.other_replica = replica
         return replica
