@@ -27,8 +27,8 @@ A key closes only after later base rounds have left the window, so never before 
 | Repeated power losses can exceed the reserve of a list | [Fixed](keys-close-by-progress.md#power-losses) |
 
 An update that was submitted again in the round that rejects it as `lost` got 202 and stayed rejected, as the simulator has since shown. The owner now answers 503 under the
-same condition under which it reports the loss, which a restart does not change, and 422 after the rejection. Not covered: an owner whose file is deleted, not damaged, and that restarts
-between its report and that commit, with exactly 15 later updates.
+same condition under which it reports the loss, which a restart does not change, and 422 after the rejection. An owner whose file was deleted, and that restarted
+between its report and that commit, still answered 202 with exactly 15 later updates. [The report now waits](keys-close-by-progress.md#an-owner-that-cannot-read-its-update) for the 16th.
 
 ## The changed checks
 - The deleted tests assert waits, drains and proofs that no longer exist. Their replacements require the inclusion, and P5.

@@ -38,8 +38,24 @@ The model had assumed one power loss, and a state file that lags by one adopted 
 
 Neither rule writes anything. The cost is a 503 from a restarted, cut-off box while an update is over 15 rounds old, and from one whose state file is over 8 rounds behind.
 
-The search with two wipes had passed only because its window of 1 allowed no old base round. With a window of 5 it finds an expiry, which is open.
-Untried: a wiped store could record the round of its first quorum read, and count every round up to it as a later key. That needs a stored field.
+## Wipes and restores
+The search with two wipes had passed only because its window of 1 allowed no old base round. With a window of 5 it found an expiry: each wipe forgets up to 8 keys, and the reserve covers one wipe.
+
+| option | result |
+| --- | --- |
+| A larger reserve | Not built: it only raises the number of wipes |
+| Every start counts the rounds up to its quorum read as later keys | Not built: any restart during 16 rounds of training would cost that update |
+| A new store records the round of its first quorum read in a field | Not built: the incarnation is already drawn and saved at that moment |
+| The incarnation's number is at least that round, and the rounds up to it count as later keys | Chosen. Without it, the model finds the expiry (`NO_LIMIT_AFTER_WIPE`) |
+
+An incarnation only has to exceed its predecessor, so nothing else changes. The limit before the quorum read became the same rule: rounds with unknown keys count as later keys.
+Wipes no longer use the reserve. A recovery can abandon the incarnation's round, so the count stops at the ledger's round; otherwise the latest model would be refused.
+
+The cost is a 422 for a model from over 15 rounds before the new store rejoined, and a 503 while a restored store holds a deferred update of that age. After such a recovery, both limits of 15 rounds last until the fleet reaches that round again.
+
+A store that keeps its incarnation cannot know that it has forgotten keys: after a deletion of its update files, or an undetected rollback. Neither can one that release 0.3.0 had replaced, whose incarnation has no round.
+The reserve covers 8 such keys, unless a power loss needs it too. More can close only a key that is older than theirs, and is submitted afterwards.
+The model shows that for two deletions, which is open. Untried: a state file that names each own key before its acknowledgement, at the cost of a write.
 
 ## An owner that cannot read its update
 It would answer 503 for ever. Settling the key as `lost` needs every member's answer, which a fleet of 4,000 rarely has. Settling it
@@ -48,10 +64,12 @@ without that proof would destroy an update whose holder is off for 16 rounds, wh
 | the search finds | result |
 | --- | --- |
 | A holder | 503 until the update is included |
-| No data, and every member answers | A record rejects it as `lost` |
+| No data, and every member answers | The owner trains on. With 16 later keys settled, a record rejects it as `lost` |
 | No holder, and a member is silent | The owner trains on, as a wiped one does. The key stays open for 9 more updates and one window |
 
 Until then the client can submit the update again, so an earlier `lost` would only take that away.
+The report was first sent at 15 later keys, at which an owner that has forgotten the update still takes it as a new one. It now waits until no restart can lead to a 202:
+16 later keys that need no update file, and a state file 16 rounds above the key.
 
 ## Outcomes and prunes
 A key in a list is known to be settled, so the search for its round runs from both ends: a late update is usually in a recent round.

@@ -11,6 +11,7 @@ from promise_check.settings import compute_quorum_size
 from promise_check.workload import compute_update_weight
 
 FORMULA_TOLERANCE = 1e-7  # One rounding to float32 is a relative error of up to 6e-8.
+REFUSED_LATER_KEY_COUNT = 16  # A peer takes no update that has this many later ones.
 UPDATE_ID_PATTERN = re.compile(r"^(\d+-\d+)-[0-9a-f]+$")  # A peer id, a base round and a digest.
 
 
@@ -207,6 +208,8 @@ def check_answers(history: History) -> Iterator[str]:
     for answer in history.events["answer"]:
         is_new = get_update_key(answer) not in included_keys or answer["peer"] in lossy_peers
         last_round = history.get_last_round(answer["base_round"])
+        if answer["peer"] in lossy_peers:  # Each round before the loss counts as a later update.
+            last_round = min(last_round, answer["base_round"] + REFUSED_LATER_KEY_COUNT)
         is_expired = is_new and history.get_commit_time(last_round) < answer["time"] + 1
         if not (
             answer["code"] in (None, 202, 503)

@@ -13,8 +13,11 @@
 #ifndef HAS_POWER_LOSSES
 #define HAS_POWER_LOSSES 0 /* Any number of them. */
 #endif
-#ifndef MAX_WIPES
-#define MAX_WIPES 0
+#ifndef HAS_WIPES
+#define HAS_WIPES 0 /* Any number of wipes and restores. */
+#endif
+#ifndef MAX_DELETIONS
+#define MAX_DELETIONS 0 /* Of all update files, from a store that keeps its incarnation. */
 #endif
 #ifndef MAX_DAMAGES
 #define MAX_DAMAGES 0
@@ -40,6 +43,7 @@
 #define REMOVAL_DROPS_LIST 8
 #define NO_LIMIT_BEFORE_QUORUM_READ 9
 #define NO_LIMIT_ABOVE_STORED_ROUND 10
+#define NO_LIMIT_AFTER_WIPE 11
 #ifndef MUTATION
 #define MUTATION NO_MUTATION
 #endif
@@ -72,7 +76,9 @@ typedef Ledger {
 #define is_list_closing(l) (size(get_list(l)) == LIST_LENGTH && MUTATION != DROPPED_KEY_REOPENS)
 #define get_closed(l) \
   (l.settled | BELOW(l.closed_round_count) | (is_list_closing(l) -> lowest_bit(get_list(l)) - 1 : 0))
-#define count_later(key) size((known.settled | pending) & ~BELOW((key) + 1))
+#define get_unknown_round_count() \
+  (!has_read_quorum && MUTATION != NO_LIMIT_BEFORE_QUORUM_READ -> known.round + 1 : incarnation_round_count)
+#define count_above(set, key) size((set) & ~BELOW((key) + 1))
 
 /* The properties. A failed assertion prints its name. */
 bool SETTLED_ONCE = true, ACKNOWLEDGED_NEVER_EXPIRES = true, NO_WITNESS = true;
@@ -85,7 +91,8 @@ byte unreadable;
 byte sent;     /* The keys with a second copy. Its holder may offer it at any later time, or never. */
 bool is_removed;
 bool has_read_quorum = true;
-byte wipe_count, damage_count;
+byte incarnation_round_count; /* The earlier stores had only lower base rounds. */
+byte deletion_count, damage_count;
 
 /* Only for the properties. */
 byte ever_settled;
@@ -108,15 +115,14 @@ inline choose(variable, first, last) {
 
 inline submit_update() {
   choose(key, known.window_start, known.round);
+  possible_keys = known.settled | pending | BIT(key) | BELOW(get_unknown_round_count());
   is_allowed = !has(get_closed(known) | pending, key) && size(pending & ~unreadable) < MAX_PENDING_COUNT &&
-               (count_later(key) <= MAX_LATER_COUNT || MUTATION == NO_LIMIT_FOR_NEW_KEY) &&
+               (count_above(possible_keys, key) <= MAX_LATER_COUNT || MUTATION == NO_LIMIT_FOR_NEW_KEY) &&
                (!HAS_POWER_LOSSES || key <= stored.round + MAX_PENDING_COUNT || MUTATION == NO_LIMIT_ABOVE_STORED_ROUND);
   for (index : 0 .. ROUND_COUNT - 1) {
     if
-    :: index < key && has(pending & ~unreadable, index) && count_later(index) >= MAX_LATER_COUNT &&
+    :: index < key && has(pending & ~unreadable, index) && count_above(possible_keys, index) > MAX_LATER_COUNT &&
        MUTATION != NO_LIMIT_FOR_PENDING_KEYS -> is_allowed = false
-    :: !has_read_quorum && has((pending & ~unreadable) | BIT(key), index) && index + MAX_LATER_COUNT < known.round &&
-       MUTATION != NO_LIMIT_BEFORE_QUORUM_READ -> is_allowed = false
     :: else
     fi
   }
@@ -137,7 +143,7 @@ inline commit_round() {
     :: has(sent & ~was_closed, key) ->
        SETTLED_ONCE = !has(ever_settled, key);
        assert(SETTLED_ONCE);
-       NO_WITNESS = !(WITNESS == 1 && key + 4 < fleet.window_start && count_later(key) > 0);
+       NO_WITNESS = !(WITNESS == 1 && key + 4 < fleet.window_start && count_above(known.settled | pending, key) > 0);
        assert(NO_WITNESS);
        ever_settled = ever_settled | BIT(key);
        fleet.settled = fleet.settled | BIT(key)
@@ -172,8 +178,22 @@ inline adopt_ledger() {
   unreadable = unreadable & pending
 }
 
+/* The new store takes no update before it has saved its incarnation, with the ledger of a quorum read.
+ * A restored one is covered too: its old update files only add refusals. */
+inline replace_store() {
+  pending = 0;
+  promised = 0;
+  adopt_ledger();
+  has_read_quorum = true;
+  incarnation_round_count = (MUTATION == NO_LIMIT_AFTER_WIPE -> 0 : known.round + 1);
+  if
+  :: HAS_POWER_LOSSES -> copy_ledger(stored, known)
+  :: else
+  fi
+}
+
 active proctype run_fleet() {
-  byte key, index, was_closed;
+  byte key, index, was_closed, possible_keys;
   bool is_allowed;
 end:
   do
@@ -187,8 +207,9 @@ end:
        :: HAS_POWER_LOSSES ->
           has_read_quorum = false;
           copy_ledger(known, stored)
-       :: wipe_count < MAX_WIPES -> /* The new store takes no update before a quorum has answered. */
-          wipe_count++;
+       :: HAS_WIPES -> replace_store()
+       :: deletion_count < MAX_DELETIONS ->
+          deletion_count++;
           pending = 0;
           promised = 0;
           adopt_ledger()
@@ -202,6 +223,7 @@ end:
        key = 0;
        index = 0;
        was_closed = 0;
+       possible_keys = 0;
        is_allowed = false
      }
   od

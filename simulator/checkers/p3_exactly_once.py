@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 import safetensors.numpy
 
+from hubfleet.consensus.registry import get_incarnation_round
 from hubfleet.errors import ConflictError, HubfleetError, PrunedError
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.views import RoundView, UpdateView
@@ -19,7 +20,7 @@ from simulator.host import Host
 MAX_MISSED_ROUNDS = 1
 """An update may leave the staleness window only if it was reachable throughout at most this many fault-free rounds."""
 REFUSED_LATER_KEY_COUNT = 16
-"""An owner takes no update that has this many later ones."""
+"""An owner takes no update that has this many later ones. Each round up to its store's replacement counts as one."""
 CLOSING_LATER_KEY_COUNT = 24
 """A key closes once this many later ones of its owner are settled, and have left the staleness window."""
 
@@ -99,10 +100,11 @@ class ExactlyOnceChecker(Checker):
                 submission.base_round, record_hash
             )
             is_too_old = decided_round >= self.fleet.membership.get_last_round(submission.base_round)
-            later_count = sum(
-                peer == submission.peer and base_round > submission.base_round
-                for peer, base_round in self.history.submissions
-            )
+            incarnation = host.peer and host.peer.components.state.incarnation
+            keys = self.history.submissions
+            base_rounds = {base_round for peer, base_round in keys if peer == submission.peer}
+            base_rounds.update(range(min(decided_round, get_incarnation_round(incarnation or 0)) + 1))
+            later_count = sum(base_round > submission.base_round for base_round in base_rounds)
             acknowledgement = self.acknowledgements.get(submission.update_id or "")
             is_new = acknowledgement is None or not self._has_owner_kept_copy(acknowledgement)
             is_justified = (

@@ -6,6 +6,7 @@ import msgspec
 import pytest
 
 from hubfleet.aggregation.admission import BatchAdmission
+from hubfleet.consensus.registry import Registry, get_incarnation_round
 from hubfleet.coordinator.round import Round
 from hubfleet.errors import InvalidUpdateError, UnavailableError
 from hubfleet.ledger.record import parse_update_key
@@ -173,6 +174,62 @@ def test_restarted_owner_takes_no_update_that_forgotten_keys_could_close_before_
         wait_for_state(simulation, submit_update(simulation, owner, base_round), "committed")
 
 
+def replace_store(simulation, host, backup=None):
+    host.restore_disk(backup) if backup else host.wipe_disk()
+    host.start()
+    simulation.run_until(lambda: host.peer.components.catch_up.has_read_quorum, 300, "the quorum read")
+
+
+@pytest.mark.parametrize("is_restored", [False, True], ids=["wiped", "restored"])
+def test_owner_takes_no_update_that_the_keys_of_its_earlier_stores_could_close(monkeypatch, is_restored):
+    settings = msgspec.structs.replace(SETTINGS, max_staleness=288)
+    with run_fleet(2, 3, settings=settings, training_time=0.5, is_audited=False) as simulation:
+        owner, add_batch = simulation.hosts[0], BatchAdmission.add
+        simulation.workload.is_submitting = False
+        run_rounds(simulation, 3)
+        base_round, backup = owner.ledger.round, owner.disk.files.copy_files() if is_restored else None
+        monkeypatch.setattr(BatchAdmission, "add", lambda self, manifest: [])
+        update_ids = []
+        for _ in range(2):
+            for _ in range(8):
+                run_rounds(simulation, 1)
+                update_ids.append(submit_update(simulation, owner, owner.ledger.round))
+            replace_store(simulation, owner, backup)
+        latest_round = owner.ledger.round
+        run_rounds(simulation, 20)
+        owner.lose_power()
+        owner.start()
+        run_rounds(simulation, 3)
+        assert {get_state(simulation, update_id).state for update_id in update_ids} == {"deferred"}
+
+        with pytest.raises(InvalidUpdateError, match="before its store was wiped or copied"):
+            submit_update(simulation, owner, base_round)
+        # The restart has not moved the limit: this base round is over 15 rounds old too.
+        update_ids.append(submit_update(simulation, owner, latest_round + 1))
+        update_ids.append(submit_update(simulation, owner, owner.ledger.round))
+
+        monkeypatch.setattr(BatchAdmission, "add", add_batch)
+        for update_id in update_ids:
+            wait_for_state(simulation, update_id, "committed")
+
+
+def test_owner_trains_on_if_a_recovery_has_abandoned_the_round_of_its_incarnation():
+    with run_fleet(2, 3, settings=SETTINGS, training_time=0.5) as simulation:
+        owner = simulation.hosts[0]
+        simulation.workload.is_submitting = False
+        run_rounds(simulation, 3)
+        owner.lose_power()
+        registry = Registry.from_incarnations({owner.id: 1000 << 32})  # As drawn in round 999.
+        for host in simulation.hosts[1:]:
+            state = host.peer.components.state
+            state.registry = state.registry.merge(registry)
+        replace_store(simulation, owner)
+        run_rounds(simulation, 3)
+        assert get_incarnation_round(owner.peer.components.state.incarnation) == 1000
+
+        wait_for_state(simulation, submit_update(simulation, owner, owner.ledger.round), "committed")
+
+
 def test_owner_takes_no_update_over_eight_rounds_above_its_state_file(monkeypatch):
     with run_fleet(2, 3, settings=SETTINGS, training_time=0.5, is_audited=False) as simulation:
         owner = simulation.hosts[0]
@@ -235,4 +292,37 @@ def test_update_that_is_being_rejected_as_lost_is_not_acknowledged_again(monkeyp
 
         assert wait_for_state(simulation, update_id, "rejected").reason == "lost"
         with pytest.raises(InvalidUpdateError, match="rejected as lost"):
+            submit_update(simulation, owner, base_round)
+
+
+def test_update_that_was_reported_as_lost_is_not_acknowledged_after_the_deletion_of_its_file(monkeypatch):
+    settings = msgspec.structs.replace(SETTINGS, max_staleness=288)
+    with run_fleet(2, 3, 2, settings=settings, training_time=0.5, is_audited=False) as simulation:
+        owner, replica, update_id = defer_update_on_pair(simulation)
+        base_round, reject_lost_updates = parse_update_key(update_id)[1], Round._reject_lost_updates
+        path, rejections = store.get_update_path(update_id), []
+
+        def delay_rejections(self, members):
+            rejections.extend(reject_lost_updates(self, members))
+            return []
+
+        monkeypatch.setattr(Round, "_reject_lost_updates", delay_rejections)
+        simulation.workload.is_submitting = False
+        replica.wipe_disk()
+        owner.flip_bit(path)
+        for host in owner, replica:
+            host.start()
+        run_rounds(simulation, 3)
+        for _ in range(20):
+            if not rejections:
+                submit_update(simulation, owner, owner.ledger.round)
+                run_rounds(simulation, 3)
+        assert rejections
+        owner.lose_power()
+        owner.disk.files.remove(path)
+        owner.start()
+        run_rounds(simulation, 2)
+        assert owner.ledger.settled.is_open((owner.id, base_round))
+
+        with pytest.raises(InvalidUpdateError, match="over 15 later updates"):
             submit_update(simulation, owner, base_round)

@@ -10,7 +10,9 @@ from tests.spec.test_commit_model import Defines, SearchResult, assert_search_is
 CONFIGURATIONS: dict[str, Defines] = {
     "intact_store": {"ROUND_COUNT": 8, "MAX_WINDOW": 5},
     "power_losses": {"HAS_POWER_LOSSES": 1, "ROUND_COUNT": 6, "MAX_WINDOW": 4},
-    "wipes": {"MAX_WIPES": 2},
+    "wipes": {"HAS_WIPES": 1, "MAX_WINDOW": 5},
+    "wipes_and_power_losses": {"HAS_WIPES": 1, "HAS_POWER_LOSSES": 1, "ROUND_COUNT": 6, "MAX_WINDOW": 4},
+    "deleted_files": {"MAX_DELETIONS": 1, "MAX_WINDOW": 5},
     "damaged_files": {"MAX_DAMAGES": 2},
     "upgrade_and_removal": {"ROUND_COUNT": 8, "LEGACY_ROUND_COUNT": 3, "HAS_REMOVAL": 1},
 }
@@ -27,9 +29,11 @@ def test_safety_holds_in_every_state(configuration: str, tmp_path: Path) -> None
     assert_search_is_complete(search_keys_model(CONFIGURATIONS[configuration], tmp_path))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the keys of two wipes can exceed the reserve")
-def test_safety_holds_after_two_wipes_in_a_large_window(tmp_path: Path) -> None:
-    assert_search_is_complete(search_keys_model(CONFIGURATIONS["wipes"] | {"MAX_WINDOW": 5}, tmp_path))
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the deleted keys can exceed the reserve")
+def test_safety_holds_after_two_deletions_of_update_files(tmp_path: Path) -> None:
+    defines = CONFIGURATIONS["deleted_files"] | {"MAX_DELETIONS": 2}
+
+    assert_search_is_complete(search_keys_model(defines, tmp_path))
 
 
 @pytest.mark.parametrize(
@@ -42,7 +46,9 @@ def test_safety_holds_after_two_wipes_in_a_large_window(tmp_path: Path) -> None:
         ("NO_RESERVE", "power_losses", "ACKNOWLEDGED_NEVER_EXPIRES"),
         ("NO_LIMIT_BEFORE_QUORUM_READ", "power_losses", "ACKNOWLEDGED_NEVER_EXPIRES"),
         ("NO_LIMIT_ABOVE_STORED_ROUND", "power_losses", "ACKNOWLEDGED_NEVER_EXPIRES"),
-        ("NO_RESERVE", "wipes", "ACKNOWLEDGED_NEVER_EXPIRES"),
+        ("NO_LIMIT_AFTER_WIPE", "wipes", "ACKNOWLEDGED_NEVER_EXPIRES"),
+        ("NO_LIMIT_AFTER_WIPE", "wipes_and_power_losses", "ACKNOWLEDGED_NEVER_EXPIRES"),
+        ("NO_RESERVE", "deleted_files", "ACKNOWLEDGED_NEVER_EXPIRES"),
         ("DROPPED_KEY_REOPENS", "intact_store", "SETTLED_ONCE"),
         ("UPGRADE_REOPENS_KEYS", "upgrade_and_removal", "SETTLED_ONCE"),
         ("REMOVAL_DROPS_LIST", "upgrade_and_removal", "SETTLED_ONCE"),

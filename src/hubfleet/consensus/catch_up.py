@@ -299,7 +299,9 @@ class StartupCatchUp:
         if state.is_unused or state.incarnation is None:
             if self._may_claim_store(result):
                 if state.incarnation is None:
-                    state.incarnation = state.registry.draw_incarnation(context.peer_id, context.rng)
+                    state.incarnation = state.registry.draw_incarnation(
+                        context.peer_id, max(result.highest_round, ledger.round), context.rng
+                    )
                     state.is_activated, state.claim_id = False, None
                 state.is_unused = self.has_read_quorum = False
                 self._superseded_round = None

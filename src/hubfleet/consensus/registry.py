@@ -26,6 +26,11 @@ CONFLICTING_CLAIM_ID = 0
 """The merge of two different claim ids. No store has it."""
 
 
+def get_incarnation_round(incarnation: int) -> int:
+    """Return a round that no earlier store of the peer had exceeded, or -1 for the provisioned store."""
+    return (incarnation >> _RANDOM_BIT_COUNT) - 1
+
+
 def derive_claim_id(nonce: int) -> int:
     return 1 + nonce % ((1 << _RANDOM_BIT_COUNT) - 1)
 
@@ -124,9 +129,12 @@ class Registry(msgspec.Struct, frozen=True, array_like=True):
         """Return whether peer_id has a store of incarnation 0 besides the inactive one with claim_id."""
         return has_bit(self.activated_bitmap, peer_id) or self.claim_ids.get(peer_id, claim_id) != claim_id
 
-    def draw_incarnation(self, peer_id: int, rng: random.Random) -> int:
-        """Return a higher incarnation for peer_id. Its random bits order two copies that draw concurrently."""
-        number = (self.get_incarnation(peer_id) >> _RANDOM_BIT_COUNT) + 1
+    def draw_incarnation(self, peer_id: int, highest_round: int, rng: random.Random) -> int:
+        """Return a higher incarnation for peer_id, whose get_incarnation_round is at least highest_round.
+
+        Its random bits order two copies that draw concurrently.
+        """
+        number = max(self.get_incarnation(peer_id) >> _RANDOM_BIT_COUNT, highest_round) + 1
         return number << _RANDOM_BIT_COUNT | rng.getrandbits(_RANDOM_BIT_COUNT)
 
 

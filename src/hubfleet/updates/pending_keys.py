@@ -1,21 +1,25 @@
 """Keeps the keys of this peer's unsettled updates open, however late they arrive (promise P3).
 
-Only later keys of the same owner close a key (ledger/settled_lists.py), so the owner limits those. Of LIST_LENGTH,
-MAX_PENDING_COUNT are reserved for keys that it may not know: those that were pending when it lost its store.
+Only later keys of the same owner close a key (ledger/settled_lists.py), so the owner limits those. Every round for
+which it may have forgotten a key counts as one:
 
-A power loss can remove a commit from the ledger after the files of its keys were deleted. So until a quorum read has
-restored those commits, every later round of the ledger counts as a later key. The reserve covers the keys above that
-ledger, since no base round exceeds the state file's round by more than MAX_PENDING_COUNT.
+- After a wipe or a restore, the rounds up to that of its incarnation. The earlier stores had no higher base round.
+- After a start, all rounds of its ledger, until it has caught up with a quorum. A power loss can remove a commit from
+  the ledger after the files of its keys were deleted. Of LIST_LENGTH, MAX_PENDING_COUNT are reserved for the keys above
+  that ledger, since no base round exceeds the state file's round by more.
 
-An update that this peer cannot read would hold up its later ones for ever. Once it does, it is settled as lost if
-every member confirms that it has no data. If some member is silent, the key stays open until the later ones close it.
+An update that this peer cannot read holds up its later ones only while a peer confirms a copy.
+Once no store of this peer can take it again, it is settled as lost if every member confirms that it has no data. If
+some member is silent, the key stays open until the later ones close it.
 """
 
+from collections.abc import Iterable
 from contextlib import suppress
 
 from hubfleet.aggregation.vector_store import VectorStore
 from hubfleet.consensus.follower import Follower
 from hubfleet.consensus.quorum_read import QuorumRead
+from hubfleet.consensus.registry import get_incarnation_round
 from hubfleet.consensus.state import DurableState
 from hubfleet.context import PeerContext
 from hubfleet.errors import InvalidUpdateError, UnavailableError
@@ -27,7 +31,7 @@ from hubfleet.updates.replicator import UpdateReplicator
 
 MAX_PENDING_COUNT = 8
 MAX_LATER_COUNT = LIST_LENGTH - MAX_PENDING_COUNT - 1
-"""How many later keys, pending or settled, a pending key may have."""
+"""How many later keys, pending, settled or forgotten, a pending key may have."""
 
 
 class ReportLostUpdate(Message, frozen=True):
@@ -67,12 +71,32 @@ class PendingKeys:
         held_rounds = {entry.manifest.base_round for entry in self._replicator.list_own()}
         return held_rounds.union(self._list_unreadable_updates())
 
-    def _count_later_keys(self, base_round: int) -> int:
-        settled = self._context.ledger.settled.list_later_base_rounds((self._context.peer_id, base_round))
-        return len({*settled, *(item for item in self._list_pending_rounds() if item > base_round)})
+    @property
+    def _is_caught_up(self) -> bool:
+        result, has_incarnation = self._quorum_read.result, self._state.incarnation is not None
+        return has_incarnation and result is not None and self._context.ledger.round >= result.highest_round
 
-    def _is_blocking(self, base_round: int) -> bool:
-        return self._count_later_keys(base_round) >= MAX_LATER_COUNT
+    def _list_later_rounds(self, base_round: int, pending_rounds: Iterable[int]) -> set[int]:
+        """Return the rounds above base_round whose keys are in pending_rounds, settled, or possibly forgotten."""
+        ledger = self._context.ledger
+        last_unknown_round = ledger.round
+        if self._is_caught_up:  # A recovery may have abandoned the round of the incarnation.
+            last_unknown_round = min(ledger.round, get_incarnation_round(self._state.incarnation or 0))
+        return {
+            *ledger.settled.list_later_base_rounds((self._context.peer_id, base_round)),
+            *range(base_round + 1, last_unknown_round + 1),
+            *(item for item in pending_rounds if item > base_round),
+        }
+
+    def _is_refusal_permanent(self, base_round: int) -> bool:
+        """Return whether check_new_key refuses base_round even after a restart that loses all update files."""
+        saved = self._state.saved
+        return (
+            self._is_caught_up
+            and len(self._list_later_rounds(base_round, ())) > MAX_LATER_COUNT
+            and saved is not None
+            and saved.acceptor.round - 1 - base_round > MAX_LATER_COUNT
+        )
 
     async def wait_for_state_file(self, base_round: int) -> None:
         """Wait until the reserve covers base_round, which needs no write of its own. Raises UnavailableError."""
@@ -86,9 +110,10 @@ class PendingKeys:
     def check_new_key(self, base_round: int) -> None:
         """Raise InvalidUpdateError or UnavailableError unless this peer can take an update of an open key."""
         pending_rounds, held_count = self._list_pending_rounds(), len(self._replicator.list_own())
-        if base_round in self._list_unreadable_updates() and self._is_blocking(base_round):
+        is_over_limit = len(self._list_later_rounds(base_round, pending_rounds)) > MAX_LATER_COUNT
+        if is_over_limit and base_round in self._list_unreadable_updates():
             raise UnavailableError(  # A record that rejects it as lost may have been proposed.
-                f"this peer cannot read its update for base round {base_round}, which has {MAX_LATER_COUNT} "
+                f"this peer cannot read its update for base round {base_round}, which has over {MAX_LATER_COUNT} "
                 "later ones; retry when it is committed or rejected"
             )
         if base_round in pending_rounds:
@@ -97,31 +122,30 @@ class PendingKeys:
             raise InvalidUpdateError(
                 f"base_round {base_round} has expired: max_staleness allows new updates from {oldest_round} on"
             )
-        if self._count_later_keys(base_round) > MAX_LATER_COUNT:
+        if is_over_limit and not self._is_caught_up:
+            raise UnavailableError(
+                f"base round {base_round} is over {MAX_LATER_COUNT} rounds old, and this peer cannot count its "
+                "later updates until it has caught up with a quorum; a retry is safe"
+            )
+        if is_over_limit:
             raise InvalidUpdateError(
-                f"base_round {base_round} has expired: this peer has over {MAX_LATER_COUNT} later updates"
+                f"base_round {base_round} has expired: this peer has over {MAX_LATER_COUNT} later updates, "
+                "counting one for each round before its store was wiped or copied; train on the latest model"
             )
         if held_count >= MAX_PENDING_COUNT:
             raise UnavailableError(
                 f"{held_count} updates of this peer are still deferred, which is the limit; "
                 "retry when one is committed or rejected"
             )
-        pending_rounds -= self._unreachable_rounds.intersection(self._list_unreadable_updates())
-        for pending_round in pending_rounds:
-            if pending_round < base_round and self._is_blocking(pending_round):
+        unreachable_rounds = self._unreachable_rounds.intersection(self._list_unreadable_updates())
+        for pending_round in pending_rounds - unreachable_rounds:
+            later_count = len(self._list_later_rounds(pending_round, {*pending_rounds, base_round}))
+            if pending_round < base_round and later_count > MAX_LATER_COUNT:
                 raise UnavailableError(
                     f"this peer's update for base round {pending_round} is still deferred, and has "
-                    f"{MAX_LATER_COUNT} later ones, which is the limit; retry when it is committed or rejected"
+                    f"{MAX_LATER_COUNT} later ones, which is the limit, or this peer cannot count them since "
+                    "its start; retry when it is committed or rejected"
                 )
-        result, ledger_round = self._quorum_read.result, self._context.ledger.round
-        lowest_round = min({base_round, *pending_rounds})
-        if ledger_round - lowest_round > MAX_LATER_COUNT and not (
-            result and ledger_round >= result.highest_round
-        ):
-            raise UnavailableError(
-                f"base round {lowest_round} is over {MAX_LATER_COUNT} rounds old, and this peer cannot count its "
-                "later updates until it has caught up with a quorum; a retry is safe"
-            )
 
     async def run(self) -> None:
         while True:
@@ -129,14 +153,16 @@ class PendingKeys:
             self._unreachable_rounds = {
                 base_round
                 for base_round, update_id in self._list_unreadable_updates().items()
-                if self._is_blocking(base_round) and not await self._search_update(base_round, update_id)
+                if len(self._list_later_rounds(base_round, self._list_pending_rounds())) >= MAX_LATER_COUNT
+                and not await self._search_update(base_round, update_id)
             }
 
     async def _search_update(self, base_round: int, update_id: str) -> bool:
         """Return whether a peer confirms a copy. Report the update to the coordinator if it is lost."""
         context, follower = self._context, self._follower
+        may_report = self._is_refusal_permanent(base_round)  # No resubmission can overlap the search.
         replicas, is_lost = await self._locator.find_replicas(update_id, (context.peer_id, base_round))
-        if is_lost:
+        if is_lost and may_report:
             request = ReportLostUpdate(base_round, bytes.fromhex(update_id.rpartition("-")[2]))
             await follower.heartbeat_received.wait_until(lambda: follower.live_heartbeat)
             assert follower.heartbeat is not None
