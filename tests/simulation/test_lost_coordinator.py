@@ -4,7 +4,7 @@ import pytest
 
 from hubfleet.ledger.roster import Settings
 from simulator import Simulation, create_sites
-from tests.simulation.fleets import create_config, find_host_with_role
+from tests.simulation.fleets import create_config, find_host_with_role, run_to_round
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -18,3 +18,20 @@ def test_uploads_leave_the_lost_coordinator_although_no_link_rate_is_known(seed)
         find_host_with_role(simulation, "coordinator").lose_power()
 
         assert simulation.wait_for_round(1) < 5 * settings.failure_timeout
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_two_sites_that_each_saw_the_other_step_down_do_not_preempt_each_other_for_ever(seed):
+    """A partition across the sites leaves that state. A promise here takes longer than a challenger waits."""
+    with Simulation(create_config(create_sites(3, 3), training_time=1.0), seed) as simulation:
+        run_to_round(simulation, 1)
+        cut_id = simulation.partition(simulation.hosts[:3], simulation.hosts[3:])
+        simulation.run_for(45.0)
+        for host, other_host in zip(simulation.hosts, reversed(simulation.hosts), strict=True):
+            host.peer.driver._failed_site = other_host.site
+            host.set_extra_disk_latency(1.0)
+
+        simulation.heal_partition(cut_id)
+
+        round_number = simulation.history.latest_round + 1
+        simulation.run_until(lambda: simulation.history.latest_round >= round_number, 300, "a commit")

@@ -35,7 +35,8 @@ class RoundDriver:
         """The ballot that this peer runs now, if any."""
         self._step_down_time = -math.inf
         self._failed_site: str | None = None
-        """The site of the latest coordinator that stepped down without a quorum, until a ballot has one."""
+        """The site of the latest coordinator that stepped down without a quorum, until a ballot has one or is of
+        another site. So one step-down justifies one challenge, and two sites cannot preempt each other for ever."""
         self._led_attempt = (
             0  # The election at the latest heartbeat. All who miss the next heartbeat start the same new one.
         )
@@ -164,11 +165,11 @@ class RoundDriver:
                 plan, follower.heartbeat_time + heartbeat.left_milliseconds / 1000
             )
         self._components.elevator.add_penalty(decode_bitmap(heartbeat.slow_peers))
+        site = self._context.roster.by_id[heartbeat.coordinator].site
+        has_failed = not heartbeat.has_quorum and (heartbeat.is_stepping_down or site == self._failed_site)
+        self._failed_site = site if has_failed else None
         if heartbeat.has_quorum:
-            self._failed_site = None
             self._components.elevator.elect_next(heartbeat.hubs)
-        elif heartbeat.is_stepping_down:
-            self._failed_site = self._context.roster.by_id[heartbeat.coordinator].site
         if self.coordinator:
             self.coordinator.changed.notify()
 
