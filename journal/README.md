@@ -8,6 +8,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A coordinator without space for vectors stayed a hub](full-coordinator-stayed-a-hub.md)
 - [A late failover closed the round before the resend](late-failover-closed-too-soon.md)
 - [A peer with a slow uplink replaced a lost hub](slow-peer-as-replacement.md)
+- [A relay noticed its slow uplink only after it had become a hub](late-uplink-check.md)
 - [A refused vector withdrew its peer's vote](refused-vector-withdrew-vote.md)
 - [A restarted coordinator ignored the latest close](restarted-coordinator-missed-the-close.md)
 - [A round could start new plans for ever](endless-plans.md)

@@ -23,7 +23,7 @@ A key closes only after later base rounds have left the window, so never before 
 | A rejection as `lost` left `status` healthy, with no log entry, metric or alert. Release 0.3.0 reported the same loss as an expiry | Fixed: a peer looks up the outcome of every file that it could not load |
 | `status` through a paused parent said that no coordinator answers (1 of 12 seeds, also in 0.3.0) | Fixed: the request is repeated once a heartbeat arrives on another link |
 | A relay's first copy of a batch to a congested holder had no backup and kept advancing, and the site's other batches waited behind it for 44 s | Fixed: it ends once another vector has left that holder |
-| `relay-port-slow-after-acknowledgement` fails on 5 of 8 seeds, also in 0.3.0 | Open. The last fix takes seed 0 from 62 to 42 s, with a limit of 40 s. In the four failures that were read, the slow peer becomes a hub before its first probe ends. Reporting a single failed probe to the coordinator still failed 3 of 8, and [blames fast peers](hub-with-a-slow-uplink.md) |
+| `relay-port-slow-after-acknowledgement` fails on 5 of 8 seeds, also in 0.3.0 | [Fixed on 11 of 12 seeds](late-uplink-check.md). The last fix above took seed 0 from 62 to 42 s, with a limit of 40 s. In the four failures that were read, the slow peer becomes a hub before its first probe ends. Reporting a single failed probe to the coordinator still failed 3 of 8, and [blames fast peers](hub-with-a-slow-uplink.md) |
 | Repeated power losses can exceed the reserve of a list | [Fixed](keys-close-by-progress.md#power-losses) |
 
 An update that was submitted again in the round that rejects it as `lost` got 202 and stayed rejected, as the simulator has since shown. The owner now answers 503 under the

@@ -6,6 +6,5 @@ KNOWN_FAILURES: frozenset[str] = frozenset(
         "capacity/sweep-100-percent-client-loops",
         "failover/H2-fastest-sites-cut-others-slow",
         "failover/H3-hubs-receive-only-heartbeats",
-        "slow-links/relay-port-slow-after-acknowledgement",
     }
 )

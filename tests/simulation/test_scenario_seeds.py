@@ -6,6 +6,7 @@ import pytest
 
 from simulator.scenarios.runner import run_scenario
 from simulator.scenarios.table import SCENARIOS
+from simulator.workload import Workload
 
 SEEDS_BY_PATTERN = {
     # The seeds of the scripted tests that these rows have replaced.
@@ -36,7 +37,7 @@ SEEDS_BY_PATTERN = {
     "slow-links/coordinator-at-128-kbit-in-20-s-rounds": [1, 7],
     "slow-links/failover-with-unacknowledged-update": [1, 6],
     "slow-links/holder-downlink-slow-after-slow-uplink": [1, 2],
-    "slow-links/relay-port-slow-after-acknowledgement": [1, 2],
+    "slow-links/relay-port-slow-after-acknowledgement": [1, 2, 3, 5, 11],
     "slow-links/slow-site-stated-rate-true": [3],
     "slow-links/uplink-1.5-mbit-in-mid-spread-sites-of-6": [4, 714],
 }
@@ -45,7 +46,7 @@ FAILING_RUNS = {
     ("capacity/sweep-50-percent", 7),
     ("capacity/sweep-70-percent", 7),
     *(("slow-links/coordinator-at-128-kbit-in-20-s-rounds", seed) for seed in (1, 7)),
-    *(("slow-links/relay-port-slow-after-acknowledgement", seed) for seed in (1, 2)),
+    ("slow-links/relay-port-slow-after-acknowledgement", 11),
 }
 IS_OPEN_BUG = pytest.mark.xfail(raises=AssertionError, reason="listed in docs/known-issues.md")
 RUNS = [
@@ -55,11 +56,35 @@ RUNS = [
     for seed in seeds
     if re.fullmatch(pattern, name) and seed != scenario.test_seed
 ]
+# By base round and peer id: what seed 7 of capacity/sweep-70-percent drew in release 0.3.0.
+RECORDED_SAMPLE_COUNTS = (
+    (940, 340, 45, 2373, 1, 8, 4418, 4, 28, 34, 3755, 292, 248, 60, 633, 3),
+    (706, 276, 196, 4223, 16, 47, 10693, 11, 10, 12, 1307, 583, 167, 72, 202, 2),
+    (498, 402, 116, 1593, 8, 21, 102, 9, 24, 54, 3581, 112, 84, 101, 426, 2),
+    (1469, 289, 10, 767, 22, 58, 10397, 9, 27, 52, 1528, 242, 271, 116, 759, 5),
+    (1224, 111, 151, 3527, 12, 19, 4217, 11, 32, 3, 595, 511, 351, 11, 697, 9),
+    (921, 25, 261, 1200, 18, 10, 15992, 5, 8, 43, 3638, 480, 277, 28, 542, 16),
+    (972, 334, 150, 2891, 22, 13, 4773, 8, 10, 30, 3299, 389, 289, 22, 94, 1),
+    (1394, 182, 41, 3679, 21, 59, 5629, 9, 12, 9, 397, 49, 222, 106, 1128, 4),
+)
 
 
 @pytest.mark.parametrize(("name", "seed"), RUNS)
 def test_scenario_meets_its_limits_on_a_further_seed(name, seed):
     assert not run_scenario(SCENARIOS[name], seed).failures
+
+
+def test_sweep_meets_its_limit_with_recorded_sample_counts(monkeypatch):
+    """The workload draws counts in the order of events, so a seed alone does not determine them."""
+    choose_submission = Workload._choose_submission
+
+    def choose_recorded_submission(workload, host, base_round):
+        submission = choose_submission(workload, host, base_round)
+        submission.sample_count = RECORDED_SAMPLE_COUNTS[base_round][host.id]
+        return submission
+
+    monkeypatch.setattr(Workload, "_choose_submission", choose_recorded_submission)
+    assert not run_scenario(SCENARIOS["capacity/sweep-70-percent"], 7).failures
 
 
 @pytest.mark.parametrize("pattern", SEEDS_BY_PATTERN)

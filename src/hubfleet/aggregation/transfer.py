@@ -2,8 +2,8 @@
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable, Coroutine, Iterable
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
+from contextlib import contextmanager, suppress
 from typing import Any, NoReturn
 from weakref import WeakKeyDictionary, WeakSet
 
@@ -158,6 +158,29 @@ class Transfers:
             self._next_check_time = math.inf
             self._context.tasks.spawn(record_if_confirmed())
 
+    @contextmanager
+    def _measure_request(
+        self, target: int, byte_count: int, start_time: float, start_bytes: int
+    ) -> Iterator[None]:
+        """Enclose a request with byte_count of payload, and check the uplink when it ends or is overdue.
+
+        A request that was sized for a fast link can take many rounds once the link is slow.
+        The check of an overdue request counts its payload as sent.
+        """
+        if self._context.is_in_site(target):
+            yield
+            return
+        delay = min(self._get_slow_upload_seconds(), self._context.settings.progress_window)
+        timer = asyncio.get_running_loop().call_later(
+            delay, self._check_uplink, target, start_time, start_bytes - byte_count
+        )
+        try:
+            yield
+        finally:
+            timer.cancel()
+        self.sent_bytes.add_bytes(byte_count, get_time())
+        self._check_uplink(target, start_time, start_bytes)
+
     def has_measured_slow_uplink(self) -> bool:
         """Return has_slow_uplink, but only on the evidence of transfers to two other sites."""
         return self.measured_uplink_seconds > self._get_slow_upload_seconds()
@@ -270,12 +293,10 @@ class Transfers:
                         : chunk_layout.get_size(blocks)
                     ]
                 request = WriteBlocks(manifest.id, kind, blocks.start, len(blocks), is_quantized)
-                is_stored |= await engine.send_payload(
-                    pacer, target, request, bool, payload, may_forward=may_forward, order=order
-                )
-                if not context.is_in_site(target):
-                    self.sent_bytes.add_bytes(len(payload), get_time())
-                    self._check_uplink(target, start_time, start_bytes)
+                with self._measure_request(target, len(payload), start_time, start_bytes):
+                    is_stored |= await engine.send_payload(
+                        pacer, target, request, bool, payload, may_forward=may_forward, order=order
+                    )
                 if kind == VectorKind.UPDATE:
                     self.copy_progress_times[entry := vector.terms[0][1]] = get_time()
                     if not context.is_in_site(target):

@@ -4,6 +4,7 @@ An overdue transfer does not show which end is slow: the stated rate may be wron
 uplink. A payload to a third peer, sent during that transfer, does.
 """
 
+import asyncio
 import math
 from collections.abc import Collection
 from contextlib import suppress
@@ -64,7 +65,7 @@ class UplinkProbe:
         return self._sent_bytes.get_rate(now) if is_overdue and self._has_failed else math.inf
 
     async def confirm_bottleneck(self, bytes_per_second: float, receiver: int) -> bool:
-        """Return whether probes to receiver and to a third site are both slower than the uploads' bytes_per_second."""
+        """Return whether probes to the site of receiver and to a third site are both slower than bytes_per_second."""
         context, third_peer = self._context, self._choose_target([receiver])
         # The probes need twice the TARGET_DELAY by which other traffic can delay them on a fast uplink.
         members, size = context.roster.all_by_id, _compute_probe_size(2 * bytes_per_second)
@@ -72,17 +73,31 @@ class UplinkProbe:
             return False
 
         async def is_probe_slower(target: int) -> bool:
-            try:
+            """Return without waiting for a late response, since the probe shares the uplink with the uploads."""
+            timeout = asyncio.timeout(None)
+            with suppress(OSError):
                 await context.messenger.call(target, Probe(b""), bytes)  # Opens the connection.
-                start_time = get_time()
-                await context.messenger.call(
-                    target, Probe(b""), bytes, bytes(size), extra_timeout=context.settings.request_timeout
-                )
-            except OSError:
-                return False
-            return size < bytes_per_second * (get_time() - start_time)
+                async with (timeout := asyncio.timeout(size / bytes_per_second)):
+                    await context.messenger.call(
+                        target, Probe(b""), bytes, bytes(size), extra_timeout=context.settings.request_timeout
+                    )
+            return timeout.expired()
 
-        return all(await run_concurrently([is_probe_slower(receiver), is_probe_slower(third_peer)]))
+        since = get_time() - context.heartbeat_interval
+        receivers = {receiver, *context.messenger.list_receiving_peers(since)}
+        targets = [self._choose_idle_site_peer(peer_id, receivers) for peer_id in (receiver, third_peer)]
+        return all(await run_concurrently([is_probe_slower(target) for target in targets]))
+
+    def _choose_idle_site_peer(self, peer_id: int, receivers: Collection[int]) -> int:
+        """Return a peer of the site of peer_id that is not in receivers, or else peer_id.
+
+        A probe to one of receivers would share the connection of an upload, and wait behind it.
+        """
+        roster, expected_peers = self._context.roster, self._context.ledger.expected_peers
+        candidates = (peer_id, *roster.by_site.get(roster.all_by_id[peer_id].site, ()))
+        return next(
+            (item for item in candidates if item not in receivers and has_bit(expected_peers, item)), peer_id
+        )
 
     def _choose_target(self, receivers: Collection[int]) -> int | None:
         context, roster = self._context, self._context.roster
