@@ -200,6 +200,22 @@ def check_update_states(history: History) -> Iterator[str]:
             yield f"{event['peer']} answered {body} for {event['update_id']}, whose round is {number}"
 
 
+def _may_have_forgotten_keys(history: History, answer: dict) -> bool:
+    """Whether the owner lost its store, and rejoined `REFUSED_LATER_KEY_COUNT` rounds or more after the base round."""
+    peer = answer["peer"]
+    loss_times = [event["time"] for event in history.events["disk_loss"] if event["peer"] == peer]
+    loss_time = max((time for time in loss_times if time < answer["time"]), default=None)
+    if loss_time is None:
+        return False
+    voter_times = [
+        status["time"]
+        for status in history.statuses[peer]
+        if status["time"] > loss_time and status["is_voter"] and status["state"] == "active"
+    ]
+    commit_time = history.get_commit_time(answer["base_round"] + REFUSED_LATER_KEY_COUNT)
+    return commit_time < min([answer["time"], *voter_times]) + 1
+
+
 def check_answers(history: History) -> Iterator[str]:
     """A valid update gets 202 or 503, or 422 if it is new and too old, or if its peer has been removed."""
     removed = {peer for event in history.events["roster"] for peer in event["removed"]}
@@ -208,9 +224,8 @@ def check_answers(history: History) -> Iterator[str]:
     for answer in history.events["answer"]:
         is_new = get_update_key(answer) not in included_keys or answer["peer"] in lossy_peers
         last_round = history.get_last_round(answer["base_round"])
-        if answer["peer"] in lossy_peers:  # Each round before the loss counts as a later update.
-            last_round = min(last_round, answer["base_round"] + REFUSED_LATER_KEY_COUNT)
-        is_expired = is_new and history.get_commit_time(last_round) < answer["time"] + 1
+        is_too_old = history.get_commit_time(last_round) < answer["time"] + 1
+        is_expired = is_new and (is_too_old or _may_have_forgotten_keys(history, answer))
         if not (
             answer["code"] in (None, 202, 503)
             or (answer["code"] == 422 and (is_expired or answer["peer"] in removed))

@@ -613,3 +613,18 @@ def test_empty_round_does_not_raise_the_peak_to_the_remembered_norm(round_fields
         limit_first_update(7, rounding * 0.08 / 10),
     )
     assert ("limits" in violations) == is_violation
+
+
+@pytest.mark.parametrize(
+    ("loss_time", "is_permitted"),
+    [(195, True), (185, False), (44, False), (255, False)],
+    ids=["rejoin in round 20", "rejoin in round 19", "rejoin in round 5", "loss after the answer"],
+)
+def test_422_inside_the_window_needs_a_rejoin_16_rounds_after_the_base_round(loss_time, is_permitted):
+    violations = find_violations(
+        change_settings(max_staleness=288),
+        add_event(kind="disk_loss", time=loss_time, peer="a", update_ids=[], last_copy_ids=[]),
+        set_fields("answer", {"update_id": "a-4"}, code=422, time=250),
+        remove_events("update_state"),
+    )
+    assert ("answers" not in violations) is is_permitted
