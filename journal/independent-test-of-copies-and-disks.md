@@ -21,6 +21,8 @@ Tried as a new user would, on real processes of one overloaded machine, with the
   the other had stepped down. Other sites received the end of one ballot together with the start of the next, and never saw a vacancy.
 - **Fix.** Once a coordinator steps down without a quorum, other sites do not wait for a further ballot of its site that has none. Only the latest such site is
   remembered, so two sites of a minority do not challenge each other.
+- **That last claim was wrong.** In seed 900001663, a partition across the sites left each of two sites remembering the other. A promise took longer than a challenger waits,
+  so they preempted each other twice a second for 700 s. A ballot of any other site now also clears the memory, so one step-down justifies one challenge.
 - **Not chosen.** A backoff per peer does not help a site of many peers. One per site delays the first ballot after a partition.
 - **Result** (simulated). The round commits 8 s after the first step-down, instead of not within 600 s. 6 of 6 seeds pass.
 
