@@ -51,7 +51,7 @@ test-lowest:
 	$(PYTHON) -m venv .venv-lowest
 	.venv-lowest/bin/pip install --quiet --disable-pip-version-check --editable . hypothesis pytest pytest-xdist \
 		$$(sed -n '/^dependencies/,/^]/s/ *"\(.*\)>=\(.*\)",/\1==\2/p' pyproject.toml)
-	.venv-lowest/bin/pytest -n $(ENVIRONMENT_WORKERS) $(PYTEST_OPTIONS) tests/api tests/unit/model tests/tutorial
+	.venv-lowest/bin/pytest -n $(ENVIRONMENT_WORKERS) $(PYTEST_OPTIONS) tests/api tests/unit/model tests/unit/codec tests/tutorial
 
 lint: install-dev
 	$(BIN)/ruff check .
