@@ -75,6 +75,11 @@ def test_seed_that_found_a_defect_has_no_violation(seed, change_probability):
     )
 
 
+def test_owner_without_another_site_goes_around_a_relay_with_a_failed_disk():
+    """This seed has --acknowledgement remote, and a cut-off group whose first relay fails."""
+    assert run_seed(920000236).violation is None
+
+
 @pytest.mark.parametrize("seed", range(FIRST_COPY_FAULT_SEED, FIRST_COPY_FAULT_SEED + 12))
 def test_seed_with_failed_disks_and_disturbed_removals_has_no_violation(seed):
     assert run_seed(seed).violation is None, f"replay with: python -m simulator replay {seed} --log"

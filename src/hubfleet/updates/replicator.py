@@ -102,8 +102,9 @@ class UpdateReplicator:
             if not is_kept and have_all_failed and context.settings.has_remote_acknowledgement:
                 # This site may be a quorum by itself. A copy on a relay acknowledges nothing, but reaches the hubs.
                 tree = self._routes.get_tree(entry.manifest.base_round)
-                if relays := tree.list_replicas(self._routes.get_skipped()):
-                    await self._keep_copy_on(entry, relays)
+                relays = tree.list_replicas(self._routes.get_skipped())
+                while relays and not await self._keep_copy_on(entry, relays):
+                    del relays[0]  # Its suspicion would end during the next search for another site.
             if not is_kept:
                 await asyncio.sleep(
                     context.heartbeat_interval / 100 if replicas else context.heartbeat_interval / 4
