@@ -403,6 +403,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [The main benchmark](main-benchmark.md)
 - [The synthetic task](synthetic-task.md)
 - [What the adapters and the API add to an update](update-costs.md)
+- [What the fixes after 0.3.0 cost](cost-of-fixes.md)
 
 ## Tests, checks and the code's structure
 
