@@ -15,5 +15,6 @@
 - **A last copy that reaches no other site** stayed alone although its site had a second disk (seed 900000418). It now goes to a neighbour in the site as the last resort, and
   the search for another site goes on.
 - **The owner tries each relay in turn.** It first tried one per search for another site. That search outlasts the suspicion of a relay, so it chose the same failed one for ever (seed 920000236).
+  The candidates are its overlay neighbours in the site. The site's tree could list only cut-off peers, and skip a reachable one that had just restarted (seed 920001346).
 - **One site.** `init` and `members` refuse it. A recovery must not be refused, so it resets the setting and says so.
 - **Tests.** `tests/simulation/test_remote_acknowledgement.py`, and the simulator's `destroy_site`, `change_acknowledgement` and `remote copy` checker.

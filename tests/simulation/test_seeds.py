@@ -75,9 +75,10 @@ def test_seed_that_found_a_defect_has_no_violation(seed, change_probability):
     )
 
 
-def test_owner_without_another_site_goes_around_a_relay_with_a_failed_disk():
-    """This seed has --acknowledgement remote, and a cut-off group whose first relay fails."""
-    assert run_seed(920000236).violation is None
+@pytest.mark.parametrize("seed", [920000236, 920001346], ids=["failed relay", "unreachable relays"])
+def test_owner_without_another_site_copies_its_update_to_a_working_neighbour(seed):
+    """These seeds have --acknowledgement remote, and a cut-off group in which a replica's disk fails."""
+    assert run_seed(seed).violation is None
 
 
 @pytest.mark.parametrize("seed", range(FIRST_COPY_FAULT_SEED, FIRST_COPY_FAULT_SEED + 12))

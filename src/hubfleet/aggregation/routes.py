@@ -73,6 +73,10 @@ class Routes:
         start = (peer_id + 1) % max(1, len(hubs))
         return [hub for hub in hubs[start:] + hubs[:start] if by_id[hub].site != site]
 
+    def list_site_neighbours(self) -> list[int]:
+        """Return the peers of this site that are known to be reachable now, in a stable order."""
+        return sorted(filter(self._context.is_in_site, self._links.get_peer_ids()))
+
     def may_hold_other_copy(self, peer_id: int) -> bool:
         """Return whether Settings.acknowledgement lets an update on this peer have its other copy on peer_id."""
         return not (self._context.settings.has_remote_acknowledgement and self._context.is_in_site(peer_id))

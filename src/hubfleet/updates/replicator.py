@@ -101,8 +101,7 @@ class UpdateReplicator:
                 is_kept = await self._keep_copy_on(entry, [hubs[attempt % len(hubs)]], may_forward=True)
             if not is_kept and have_all_failed and context.settings.has_remote_acknowledgement:
                 # This site may be a quorum by itself. A copy on a relay acknowledges nothing, but reaches the hubs.
-                tree = self._routes.get_tree(entry.manifest.base_round)
-                relays = tree.list_replicas(self._routes.get_skipped())
+                relays = self._routes.list_site_neighbours()
                 while relays and not await self._keep_copy_on(entry, relays):
                     del relays[0]  # Its suspicion would end during the next search for another site.
             if not is_kept:
