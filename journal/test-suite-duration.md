@@ -16,6 +16,9 @@ One run of d82807d with 28 workers, without the two open scenarios, took 528 s a
 So the worker count set the duration, and no single test did, except the open scenarios at 8 to 15 minutes each. They are non-strict
 xfails and cannot fail CI, so they moved to `make test-open-scenarios`.
 
+Two runs of the new `.ci/run`, each in a clean clone with its installation, took 877 s (`dca4441`, with 9 and 16 workers) and 994 s (`e700194`).
+Other work used up to half of the 32 cores during both, so they are upper bounds. An idle machine has not been timed.
+
 ## Scheduling
 
 | option | result |
