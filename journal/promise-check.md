@@ -750,3 +750,33 @@ One run each, with seed 19047, on a 32-core VM. The test suite and simulator run
 | 47 | No round committed for 86.8 s, against a limit of 60 s, when the 300 peers of F3 started again. About 900 peers lost their coordinator meanwhile | Open. Rounds without a fault took 20 to 40 s, since all peers shared 32 cores and a disk of 0.8 GB/s. That may be the whole cause, but no earlier release ran `large` on that machine, so a regression is not ruled out |
 
 Under the overload of the first `large` run, peers replaced update copies up to 7 times, and diagnosed black holes on slow connections. Both added to the load.
+
+## Two passes after 0.3.0
+
+A model that wrote none of the product listed the promises of the manual and the changelog. Four had no scenario, so `remote_acknowledgement`, `symbols`, `recover_mistake` and
+`founding_window` are new. Without its setting, the first fails with 10 lost updates. All runs used real processes on a shared 32-core VM, at load averages of 40 to 130. `large` was not run.
+
+| commit | seed | passed | kills, pauses, partitions | lost stores | recoveries | rounds | acknowledged updates |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 5f92ea8 | 314201 | 63 of 65 | 143, 49, 70 | 77 | 12 | 4,366 | 30,307 |
+| e700194 | 495964 | 62 of 65 | 140, 62, 59 | 77 | 12 | 4,476 | 31,107 |
+| b02326f, five scenarios | 495964 | 5 of 5 | | | | 383 | 2,308 |
+
+No round forked or was lost, and no update counted twice. In the two passes, 3 and 9 acknowledged updates were not settled. The scenario had destroyed both copies of each, and each was reported with `is_lost`.
+The longest commit gap was 44.4 s, and the longest catch-up 46.3 s. The testbed's `f1`, `f2` and `f3` passed on 6545c10 and e700194.
+
+| | pass | at fault | finding | outcome |
+| --- | --- | --- | --- | --- |
+| 48 | 1 | scenario | `roster_changes` replaced a stopped box without `--accept-update-loss`, which is now refused | It passes the option, and still requires every update |
+| 49 | 1 | product or load | In `slow_link_large_model`, the slow peer had no inclusion for 62.0 s. Its first model took 35 s instead of 19 | Not diagnosed. It passed in pass 2, and 10 of 10 times on 6545c10 (35 to 57 s), as did 0.3.0 (35 to 59 s) |
+| 50 | 2 | product | In `slow_upload_outages`, four updates of the slow site waited for 61 to 68 s | Open, a [known issue](../docs/known-issues.md#delays) |
+| 51 | 2 | checker | In `odd_training`, a gauge said `isolated` between two statuses that said `active`. The peer's log confirms a brief isolation at that moment, 13 s after a cut and 1 s after its end | `metrics` assumes that a state cannot change and return within one scrape. It is unchanged, so this can recur |
+| 52 | 2 | scenario | `recover_mistake` did not record its first `recover --yes`, so `fencing`, stricter since 48e3013, reported the expected suspensions | It records the command, requires no suspension before the contact, and passed on b02326f. Its author made that change, and nobody reviewed it |
+
+Three further runs used the same checks, with steps that are not in the catalog.
+
+- **An upgrade with a history, in both passes.** A fleet of 0.3.0 recovered from the loss of 4 of 8 peers, added 8, removed one and moved one. It stopped with 7 and 5 pending updates and a prepared move,
+  and followed the changelog. Every record and pending update was kept, and the prepared peer was fenced and rejoined. `restore-round` then decoded an old round whose 5 holders had been destroyed.
+- **`--max-update-norm 12` under random faults, on 5f92ea8.** 251 of 420 updates exceeded it, and the largest clipped norm was 12.000001. The run failed its own expectation of exactly 12 for
+  3 updates with 150 times the ordinary norm, which were clipped to the ordinary 7.95, as the adaptive limit requires.
+- **A site that is a quorum under `remote`, on e700194.** With the other sites off, paused or cut off for 45 s each, all 276 updates were included.

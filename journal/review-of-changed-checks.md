@@ -173,3 +173,15 @@ The workload draws its values in the order of events, so one passing seed shows 
 
 Seed 7 of `slow-site-stated-rate-true` has a gap of 31.4 s (17 s). It has 16.7 s on release 0.3.0, and now with equal mean sample counts, so the probable
 cause is a capped count that costs a second upload.
+
+## Changes of keys and remote copies up to e700194
+
+A model that wrote none of these changes read them. The spec searches and the six cases of the recovery test were run.
+
+| change | verdict |
+| --- | --- |
+| The promise check's excuse for a 422 after a disk loss (f5095a9) | **Weakened, and narrowed.** It covered every base round of such a peer, also before the loss. The loss must now precede the answer, and the peer must have rejoined 16 rounds after the base round. All 65 records of e700194 pass that |
+| The simulator's `check_refusal` (f5095a9) | Holds, and covers a moved store. **Gap:** it reads the incarnation's round from the peer, so it would excuse a peer that records too high a round, up to the decided one |
+| `keys.pml` (9e2b926, f5095a9) | Stricter: any number of power losses and wipes, larger windows, and a failing mutation for each new rule. Power losses have one round fewer, and two deletions in a window of 1 are no longer searched |
+| `test_mistaken_recovery_of_a_cut_off_minority…` (4852012) | As strict. Only a precondition left the three old cases, and three new ones require it. No simulated case now guarantees a held update in a majority that commits until its suspension |
+| A local copy under `--acknowledgement remote` (10119ed, d28e24a) | Sound. `has_second_copy` never counts it, so it gives no 202. On real processes a cut-off site answered only 503, and a site that is a quorum trained on |

@@ -103,9 +103,11 @@ async def run_mistaken_recovery(fleet: Fleet) -> None:
     fleet.impaired.update(minority)
     await faults.partition_peers(fleet, minority)
     await fleet.wait_for_progress()
+    fleet.recorder.append("freeze")
     mistake = await fleet.try_command(minority[0], "recover", "--yes")
     require_condition(mistake.get("is_recovered"), f"recover returned {mistake}")
     await wait_for_round(fleet, minority, mistake["round"] + 5)
+    fleet.record_value("suspended peers before contact", [], fleet.list_reporting_peers("suspension_reason"))
 
     fleet.blocked_host_pairs.clear()
     fleet.impaired.update(majority)
