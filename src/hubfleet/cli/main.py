@@ -34,6 +34,7 @@ COMMANDS = {
     "updates": Command("history", "list_updates", "List updates and their states."),
     "export": Command("history", "export_model", "Write a round's model as a safetensors file."),
     "tensors": Command("tensors", "list_tensors", "List the model's tensors, and which are statistics."),
+    "model": Command("model", "group", "Choose the model that the boxes serve or train."),
     "audit": Command("audit", "audit_fleet", "Check a live fleet against its promises."),
     "members": Command("members", "group", "Show or change the roster and the round settings."),
     "certificates": Command("certificates", "group", "Renew the members' keys."),

@@ -8,7 +8,9 @@ import msgspec
 
 from hubfleet.ledger.epoch import FIRST_EPOCH, Epoch
 from hubfleet.ledger.roster import (
+    ALL_SITES,
     MIN_QUORUM_SIZE,
+    Config,
     FormerMember,
     Member,
     PeerId,
@@ -57,6 +59,20 @@ class Change(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fie
     every generation that the command knew of. Store versions 1 to 3 never set it."""
     frozen_peers: bytes = b""
     """Bitmap of the peers that a recovery has frozen. Any store of theirs without that freeze is an old one."""
+    pins: dict[str, _Count | None] = {}
+    """None removes a pin. An entry for ALL_SITES also removes the pins of all sites."""
+    config: dict[str, Config] | None = None
+    """Replaces Roster.config."""
+    is_paused: bool | None = None
+    signing_keys: dict[str, bytes] | None = None
+    """Replaces Roster.signing_keys."""
+    signer: bytes = b""
+    """The one of Roster.signing_keys that has signed this change. Empty for the admin key."""
+
+    @property
+    def needs_admin_key(self) -> bool:
+        header = self.base_version, self.base_digest, self.last_round
+        return self != Change(*header, pins=self.pins, config=self.config, signer=self.signer)
 
     @property
     def epoch(self) -> Epoch:
@@ -170,8 +186,13 @@ class _Draft:
         self._kept_record_count = roster.kept_record_count
         self._timeline = roster.timeline
         self._extended_rounds = roster.extended_rounds
+        self._pins = roster.pins
+        self._config = roster.config
+        self._is_paused = roster.is_paused
+        self._signing_keys = roster.signing_keys
 
     def apply(self, change: Change, round_number: int) -> None:
+        self._apply_controls(change, round_number)
         id_count = self._versions[-1].id_count
         for peer_id in change.removed:
             self._check_enrolled(peer_id)
@@ -200,6 +221,8 @@ class _Draft:
                     f"pruned_round_count must be from {self._pruned_round_count} to {round_number - 1}, "
                     f"not {count}"
                 )
+            if (pinned_round := min(self._pins.values(), default=count)) < count:
+                raise ValueError(f"round {pinned_round} is pinned, so it cannot be pruned")
             # A prune of store version 2 may have deleted records inside the staleness window.
             deleted_record_count = self._pruned_round_count - self._kept_record_count
             base_round = _compute_oldest_base_round(self._versions, self._extended_rounds, round_number)
@@ -211,6 +234,22 @@ class _Draft:
             self._extended_rounds += (round_number + 1,)
         self._settings = change.settings or self._settings
         self._versions.append(VersionParameters(round_number + 1, id_count, self._settings.max_staleness))
+
+    def _apply_controls(self, change: Change, round_number: int) -> None:
+        if change.signer and change.signer not in self._signing_keys.values():
+            raise ValueError("the signing key is revoked, or was never issued for this fleet")
+        if change.signer and change.needs_admin_key:
+            raise ValueError("a signing key can change only pins and config")
+        for number in change.pins.values():
+            if number is not None and number >= round_number:
+                raise ValueError(f"round {number} is not committed: the latest is {round_number - 1}")
+            if number is not None and number < self._pruned_round_count:
+                raise ValueError(f"round {number} was pruned")
+        pins = change.pins if ALL_SITES in change.pins else self._pins | change.pins
+        self._pins = {site: number for site, number in pins.items() if number is not None}
+        self._config = self._config if change.config is None else change.config
+        self._is_paused = self._is_paused if change.is_paused is None else change.is_paused
+        self._signing_keys = self._signing_keys if change.signing_keys is None else change.signing_keys
 
     def _check_enrolled(self, peer_id: int) -> None:
         if peer_id not in self._members:
@@ -228,4 +267,8 @@ class _Draft:
             timeline=self._timeline,
             kept_record_count=self._kept_record_count,
             extended_rounds=self._extended_rounds,
+            pins=dict(sorted(self._pins.items())),
+            config=self._config,
+            is_paused=self._is_paused,
+            signing_keys=self._signing_keys,
         )

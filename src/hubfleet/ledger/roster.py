@@ -23,8 +23,11 @@ MAX_HEARTBEAT_SECONDS = 12.5
 """At this interval, compute_catch_up_delay reaches CATCH_UP_SECONDS."""
 MAX_CATCH_UP_HEARTBEAT_SECONDS = 2.0
 COMMIT_INTERVAL_SECONDS = 600.0  # Promise P5.
+ALL_SITES = ""
+"""The key of the pin or the config that applies to a site without its own."""
 
 PeerId: TypeAlias = Annotated[int, msgspec.Meta(ge=0, le=MAX_PEER_ID)]
+Config: TypeAlias = dict[str, bool | int | float | str]
 
 
 class Acknowledgement(enum.StrEnum):
@@ -158,6 +161,16 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
     """The newest pruned rounds, which were inside the staleness window, lose only their models (promise P3)."""
     extended_rounds: tuple[int, ...] = ()
     """Each follows a change with extends_window, and has the same start of the staleness window as the round before."""
+    pins: dict[str, int] = {}
+    """The round that the stable path holds, by site or ALL_SITES."""
+    config: dict[str, Config] = {}
+    """The values for the trainers, by site or ALL_SITES."""
+    is_paused: bool = False
+    signing_keys: dict[str, bytes] = {}
+    """The public keys that may sign pins and config, by name."""
+
+    def find_pinned_round(self, site: str) -> int | None:
+        return self.pins.get(site, self.pins.get(ALL_SITES))
 
     @cached_property
     def _extended_round_set(self) -> frozenset[int]:
