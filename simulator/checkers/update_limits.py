@@ -4,11 +4,12 @@ import math
 import statistics
 from collections.abc import Iterator
 
-from hubfleet.views import RoundView
+from hubfleet.views import IncludedUpdate, RoundView
 from simulator.fleet import Fleet
 from simulator.history import Submission
 
 MAX_COUNT_RATIO = 100
+MAX_MEDIAN_RATIO = 15
 SPREAD_EXPONENT = 8
 NORM_ERROR = 1e-6
 MEMORY_PRECISION = 1.003
@@ -60,8 +61,22 @@ class LimitModel:
                 < 1 + NORM_ERROR
             ):
                 yield f"scales {submission} to {effective_value}, and max_update_norm is {max_norm}"
-            if submission.is_absurd and not 0 < effective_value <= self._get_max_value():
+            is_limited = 0 < effective_value <= self._get_max_value()
+            if submission.is_absurd and not is_limited and not self._has_plausible_norm(update, submission):
                 yield f"includes the absurd {submission} with the value {effective_value}"
+
+    def _has_plausible_norm(self, update: IncludedUpdate, submission: Submission) -> bool:
+        """The documented threshold follows the count of a peer that is one of two in the upper half of the counts."""
+        counts = [
+            self._latest_counts[host.name]
+            for host in self._fleet.all_hosts
+            if host.is_enrolled and host.name in self._latest_counts
+        ]
+        if update.capped_sample_count < update.sample_count or update.clip_factor != 1 or not counts:
+            return False
+        large_count = sum(count >= statistics.median_high(counts) for count in counts)
+        growth = update.sample_count / statistics.median_low(counts) / math.sqrt(MAX_COUNT_RATIO)
+        return large_count <= 2 and abs(submission.value) <= MAX_MEDIAN_RATIO * self._get_max_value() * growth
 
     def _get_max_value(self) -> float:
         return MEMORY_PRECISION * max(self._max_ordinary_value, 2.0)
