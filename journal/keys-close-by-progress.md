@@ -55,7 +55,18 @@ The cost is a 422 for a model from over 15 rounds before the new store rejoined,
 
 A store that keeps its incarnation cannot know that it has forgotten keys: after a deletion of its update files, or an undetected rollback. Neither can one that release 0.3.0 had replaced, whose incarnation has no round.
 The reserve covers 8 such keys, unless a power loss needs it too. More can close only a key that is older than theirs, and is submitted afterwards.
-The model shows that for two deletions, which is open. Untried: a state file that names each own key before its acknowledgement, at the cost of a write.
+The model shows that for two deletions, which the next rule fixes.
+
+## The state file lists the keys
+The cause of the deletions' expiry, and of that after power losses, is the same: the update's file was the only record of its key. The state file now lists each open own key before the acknowledgement.
+
+| option | result |
+| --- | --- |
+| A write before every acknowledgement | Not built: one more fsync per peer and round, on the way of every update |
+| Every write also lists the round of its ledger | Chosen. The promise for the next round is such a write, so an update for the latest model waits for none. A start must count that round as a key, since it cannot tell whether it was used |
+
+This replaced both rules of "Power losses". The model passes with any number of deletions and power losses, and with no reserve at all; without the list it finds the expiry (`STATE_OMITS_KEYS`).
+A restarted, cut-off box no longer answers 503 for an old base round. The reserve stays, for keys that a store of an earlier version has forgotten.
 
 ## An owner that cannot read its update
 It would answer 503 for ever. Settling the key as `lost` needs every member's answer, which a fleet of 4,000 rarely has. Settling it

@@ -16,8 +16,8 @@
 #ifndef HAS_WIPES
 #define HAS_WIPES 0 /* Any number of wipes and restores. */
 #endif
-#ifndef MAX_DELETIONS
-#define MAX_DELETIONS 0 /* Of all update files, from a store that keeps its incarnation. */
+#ifndef HAS_DELETIONS
+#define HAS_DELETIONS 0 /* Any number of deletions of all update files, from a store that keeps its incarnation. */
 #endif
 #ifndef MAX_DAMAGES
 #define MAX_DAMAGES 0
@@ -37,13 +37,11 @@
 #define NO_LIMIT_FOR_PENDING_KEYS 2
 #define NO_LIMIT_FOR_NEW_KEY 3
 #define HIGH_WATER_MARK 4
-#define NO_RESERVE 5
+#define STATE_OMITS_KEYS 5
 #define DROPPED_KEY_REOPENS 6
 #define UPGRADE_REOPENS_KEYS 7
 #define REMOVAL_DROPS_LIST 8
-#define NO_LIMIT_BEFORE_QUORUM_READ 9
-#define NO_LIMIT_ABOVE_STORED_ROUND 10
-#define NO_LIMIT_AFTER_WIPE 11
+#define NO_LIMIT_AFTER_WIPE 9
 #ifndef MUTATION
 #define MUTATION NO_MUTATION
 #endif
@@ -52,10 +50,8 @@
 #define MAX_LATER_COUNT 1   /* 15 in the product. */
 #if MUTATION == HIGH_WATER_MARK
 #define LIST_LENGTH 1
-#elif MUTATION == NO_RESERVE
-#define LIST_LENGTH (MAX_LATER_COUNT + 1)
 #else
-#define LIST_LENGTH (MAX_LATER_COUNT + 1 + MAX_PENDING_COUNT)
+#define LIST_LENGTH (MAX_LATER_COUNT + 1) /* The product adds a reserve for stores of earlier versions. */
 #endif
 
 #define BIT(key) (1 << (key))
@@ -76,8 +72,6 @@ typedef Ledger {
 #define is_list_closing(l) (size(get_list(l)) == LIST_LENGTH && MUTATION != DROPPED_KEY_REOPENS)
 #define get_closed(l) \
   (l.settled | BELOW(l.closed_round_count) | (is_list_closing(l) -> lowest_bit(get_list(l)) - 1 : 0))
-#define get_unknown_round_count() \
-  (!has_read_quorum && MUTATION != NO_LIMIT_BEFORE_QUORUM_READ -> known.round + 1 : incarnation_round_count)
 #define count_above(set, key) size((set) & ~BELOW((key) + 1))
 
 /* The properties. A failed assertion prints its name. */
@@ -90,9 +84,9 @@ byte pending;  /* The keys of the owner's update files. */
 byte unreadable;
 byte sent;     /* The keys with a second copy. Its holder may offer it at any later time, or never. */
 bool is_removed;
-bool has_read_quorum = true;
+byte listed;   /* The keys in the state file. */
 byte incarnation_round_count; /* The earlier stores had only lower base rounds. */
-byte deletion_count, damage_count;
+byte damage_count;
 
 /* Only for the properties. */
 byte ever_settled;
@@ -113,12 +107,19 @@ inline choose(variable, first, last) {
   od
 }
 
+inline save_state() {
+  listed = listed & ~get_closed(known);
+  if
+  :: HAS_POWER_LOSSES -> copy_ledger(stored, known)
+  :: else
+  fi
+}
+
 inline submit_update() {
   choose(key, known.window_start, known.round);
-  possible_keys = known.settled | pending | BIT(key) | BELOW(get_unknown_round_count());
+  possible_keys = known.settled | pending | listed | BIT(key) | BELOW(incarnation_round_count);
   is_allowed = !has(get_closed(known) | pending, key) && size(pending & ~unreadable) < MAX_PENDING_COUNT &&
-               (count_above(possible_keys, key) <= MAX_LATER_COUNT || MUTATION == NO_LIMIT_FOR_NEW_KEY) &&
-               (!HAS_POWER_LOSSES || key <= stored.round + MAX_PENDING_COUNT || MUTATION == NO_LIMIT_ABOVE_STORED_ROUND);
+               (count_above(possible_keys, key) <= MAX_LATER_COUNT || MUTATION == NO_LIMIT_FOR_NEW_KEY);
   for (index : 0 .. ROUND_COUNT - 1) {
     if
     :: index < key && has(pending & ~unreadable, index) && count_above(possible_keys, index) > MAX_LATER_COUNT &&
@@ -128,6 +129,8 @@ inline submit_update() {
   }
   if
   :: is_allowed ->
+     listed = listed | (MUTATION == STATE_OMITS_KEYS -> 0 : BIT(key));
+     save_state();
      pending = pending | BIT(key);
      sent = sent | BIT(key);
      promised = promised | (fleet.round >= LEGACY_ROUND_COUNT && key >= fleet.closed_round_count -> BIT(key) : 0)
@@ -175,7 +178,8 @@ inline commit_round() {
 inline adopt_ledger() {
   copy_ledger(known, fleet);
   pending = pending & ~get_closed(known);
-  unreadable = unreadable & pending
+  unreadable = unreadable & pending;
+  listed = (HAS_POWER_LOSSES -> listed : listed & ~get_closed(known))
 }
 
 /* The new store takes no update before it has saved its incarnation, with the ledger of a quorum read.
@@ -183,13 +187,10 @@ inline adopt_ledger() {
 inline replace_store() {
   pending = 0;
   promised = 0;
+  listed = 0;
   adopt_ledger();
-  has_read_quorum = true;
   incarnation_round_count = (MUTATION == NO_LIMIT_AFTER_WIPE -> 0 : known.round + 1);
-  if
-  :: HAS_POWER_LOSSES -> copy_ledger(stored, known)
-  :: else
-  fi
+  save_state()
 }
 
 active proctype run_fleet() {
@@ -202,14 +203,10 @@ end:
        :: !is_removed && known.round < ROUND_COUNT -> submit_update()
        :: fleet.round < ROUND_COUNT -> commit_round()
        :: known.round < fleet.round -> adopt_ledger()
-       :: !has_read_quorum && known.round == fleet.round -> has_read_quorum = true
-       :: HAS_POWER_LOSSES -> copy_ledger(stored, known)
-       :: HAS_POWER_LOSSES ->
-          has_read_quorum = false;
-          copy_ledger(known, stored)
+       :: HAS_POWER_LOSSES -> save_state()
+       :: HAS_POWER_LOSSES -> copy_ledger(known, stored)
        :: HAS_WIPES -> replace_store()
-       :: deletion_count < MAX_DELETIONS ->
-          deletion_count++;
+       :: HAS_DELETIONS ->
           pending = 0;
           promised = 0;
           adopt_ledger()

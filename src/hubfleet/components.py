@@ -144,9 +144,7 @@ class PeerComponents:
             self.current_plan,
             follower.has_quorum_contact,
         )
-        self.pending_keys = PendingKeys(
-            context, vector_store, self.replicator, locator, follower, state, catch_up.quorum_read
-        )
+        self.pending_keys = PendingKeys(context, vector_store, self.replicator, locator, follower, state)
         self.outcomes = outcomes = UpdateOutcomes(context, store, self.history, self._has_quorum_contact)
         self.expiry_log = ExpiryLog(context, vector_store, self.history, outcomes)
         self.updates = Updates(

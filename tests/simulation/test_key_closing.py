@@ -152,26 +152,37 @@ def test_new_update_is_refused_below_the_window_or_after_sixteen_later_ones(
             wait_for_state(simulation, submit_update(simulation, owner, base_round), "committed")
 
 
-def test_restarted_owner_takes_no_update_that_forgotten_keys_could_close_before_its_quorum_read():
+@pytest.mark.parametrize("later_count", [15, 16])
+def test_restarted_owner_counts_the_keys_of_its_deleted_update_files(monkeypatch, later_count):
     settings = msgspec.structs.replace(SETTINGS, max_staleness=288)
-    with run_fleet(2, 3, settings=settings, training_time=0.5) as simulation:
-        owner, _ = pair = simulation.hosts[:2]
-        simulation.workload.submit_delays[owner] = 1e9
-        run_rounds(simulation, 22)
-        cut_id = simulation.partition(pair, simulation.list_other_hosts(pair))
-        owner.lose_power()
-        owner.start()
-        simulation.run_for(30.0)
-        base_round = owner.ledger.round - 16
+    with run_fleet(2, 3, settings=settings, training_time=0.5, is_audited=False) as simulation:
+        owner, add_batch = simulation.hosts[0], BatchAdmission.add
+        simulation.workload.is_submitting = False
+        run_rounds(simulation, 3)
+        base_round = owner.ledger.round
+        monkeypatch.setattr(BatchAdmission, "add", lambda self, manifest: [])
+        update_ids = []
+        for count in (8, later_count - 8):
+            for _ in range(count):
+                run_rounds(simulation, 1)
+                update_ids.append(submit_update(simulation, owner, owner.ledger.round))
+            owner.lose_power()
+            for update_id in update_ids[-count:]:
+                owner.disk.files.remove(store.get_update_path(update_id))
+            owner.start()
+            simulation.run_until(
+                lambda: owner.peer.components.catch_up.has_read_quorum, 300, "the quorum read"
+            )
 
-        with pytest.raises(UnavailableError, match=f"base round {base_round} is over 15 rounds old"):
-            submit_update(simulation, owner, base_round)
-        update_id = submit_update(simulation, owner, base_round + 1)
+        if later_count == 16:
+            with pytest.raises(InvalidUpdateError, match="over 15 later updates"):
+                submit_update(simulation, owner, base_round)
+        else:
+            update_ids.append(submit_update(simulation, owner, base_round))
 
-        simulation.heal_partition(cut_id)
-        simulation.run_until(lambda: owner.get_status().state == "active", 120, "the catch-up")
-        wait_for_state(simulation, update_id, "committed")
-        wait_for_state(simulation, submit_update(simulation, owner, base_round), "committed")
+        monkeypatch.setattr(BatchAdmission, "add", add_batch)
+        for update_id in update_ids:
+            wait_for_state(simulation, update_id, "committed")
 
 
 def replace_store(simulation, host, backup=None):
@@ -230,19 +241,18 @@ def test_owner_trains_on_if_a_recovery_has_abandoned_the_round_of_its_incarnatio
         wait_for_state(simulation, submit_update(simulation, owner, owner.ledger.round), "committed")
 
 
-def test_owner_takes_no_update_over_eight_rounds_above_its_state_file(monkeypatch):
+def test_owner_takes_no_update_that_its_state_file_does_not_list(monkeypatch):
     with run_fleet(2, 3, settings=SETTINGS, training_time=0.5, is_audited=False) as simulation:
         owner = simulation.hosts[0]
         simulation.workload.submit_delays[owner] = 1e9
         monkeypatch.setattr(owner.peer.components.state, "_write", lambda: asyncio.sleep(1.0))
         simulation.run_for(1.0)
         stored_round = owner.peer.components.state.saved.snapshot.commit.to_commit().round
-        simulation.run_until(lambda: owner.ledger.round == stored_round + 8, 600, "8 rounds")
-        submit_update(simulation, owner, stored_round + 8)
-        simulation.run_until(lambda: owner.ledger.round == stored_round + 9, 600, "the next round")
+        simulation.run_until(lambda: owner.ledger.round == stored_round + 1, 600, "the next round")
+        submit_update(simulation, owner, stored_round)
 
-        with pytest.raises(UnavailableError, match=f"has not stored round {stored_round + 1} yet"):
-            submit_update(simulation, owner, stored_round + 9)
+        with pytest.raises(UnavailableError, match=f"does not list base round {stored_round + 1} yet"):
+            submit_update(simulation, owner, stored_round + 1)
 
 
 @pytest.mark.parametrize("damage", ["wipe_disk", "flip_bit"])

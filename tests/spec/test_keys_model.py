@@ -12,7 +12,13 @@ CONFIGURATIONS: dict[str, Defines] = {
     "power_losses": {"HAS_POWER_LOSSES": 1, "ROUND_COUNT": 6, "MAX_WINDOW": 4},
     "wipes": {"HAS_WIPES": 1, "MAX_WINDOW": 5},
     "wipes_and_power_losses": {"HAS_WIPES": 1, "HAS_POWER_LOSSES": 1, "ROUND_COUNT": 6, "MAX_WINDOW": 4},
-    "deleted_files": {"MAX_DELETIONS": 1, "MAX_WINDOW": 5},
+    "deleted_files": {"HAS_DELETIONS": 1, "MAX_WINDOW": 5},
+    "deleted_files_and_power_losses": {
+        "HAS_DELETIONS": 1,
+        "HAS_POWER_LOSSES": 1,
+        "ROUND_COUNT": 6,
+        "MAX_WINDOW": 4,
+    },
     "damaged_files": {"MAX_DAMAGES": 2},
     "upgrade_and_removal": {"ROUND_COUNT": 8, "LEGACY_ROUND_COUNT": 3, "HAS_REMOVAL": 1},
 }
@@ -29,13 +35,6 @@ def test_safety_holds_in_every_state(configuration: str, tmp_path: Path) -> None
     assert_search_is_complete(search_keys_model(CONFIGURATIONS[configuration], tmp_path))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the deleted keys can exceed the reserve")
-def test_safety_holds_after_two_deletions_of_update_files(tmp_path: Path) -> None:
-    defines = CONFIGURATIONS["deleted_files"] | {"MAX_DELETIONS": 2}
-
-    assert_search_is_complete(search_keys_model(defines, tmp_path))
-
-
 @pytest.mark.parametrize(
     ("mutation", "configuration", "violated_property"),
     [
@@ -43,12 +42,10 @@ def test_safety_holds_after_two_deletions_of_update_files(tmp_path: Path) -> Non
         ("NO_LIMIT_FOR_PENDING_KEYS", "intact_store", "ACKNOWLEDGED_NEVER_EXPIRES"),
         ("NO_LIMIT_FOR_NEW_KEY", "intact_store", "ACKNOWLEDGED_NEVER_EXPIRES"),
         ("HIGH_WATER_MARK", "intact_store", "ACKNOWLEDGED_NEVER_EXPIRES"),
-        ("NO_RESERVE", "power_losses", "ACKNOWLEDGED_NEVER_EXPIRES"),
-        ("NO_LIMIT_BEFORE_QUORUM_READ", "power_losses", "ACKNOWLEDGED_NEVER_EXPIRES"),
-        ("NO_LIMIT_ABOVE_STORED_ROUND", "power_losses", "ACKNOWLEDGED_NEVER_EXPIRES"),
+        ("STATE_OMITS_KEYS", "power_losses", "ACKNOWLEDGED_NEVER_EXPIRES"),
         ("NO_LIMIT_AFTER_WIPE", "wipes", "ACKNOWLEDGED_NEVER_EXPIRES"),
         ("NO_LIMIT_AFTER_WIPE", "wipes_and_power_losses", "ACKNOWLEDGED_NEVER_EXPIRES"),
-        ("NO_RESERVE", "deleted_files", "ACKNOWLEDGED_NEVER_EXPIRES"),
+        ("STATE_OMITS_KEYS", "deleted_files", "ACKNOWLEDGED_NEVER_EXPIRES"),
         ("DROPPED_KEY_REOPENS", "intact_store", "SETTLED_ONCE"),
         ("UPGRADE_REOPENS_KEYS", "upgrade_and_removal", "SETTLED_ONCE"),
         ("REMOVAL_DROPS_LIST", "upgrade_and_removal", "SETTLED_ONCE"),

@@ -104,6 +104,9 @@ class State(msgspec.Struct, frozen=True):
     frozen_epoch: Epoch = FIRST_EPOCH
     is_moved: bool = False
     """Only up to store version 4: a portable store that no quorum has confirmed yet, even after its first start."""
+    own_base_rounds: tuple[int, ...] = ()
+    """Includes the base round of every update that this store has acknowledged and snapshot has not settled.
+    The round of snapshot is always listed, so that an update for the latest model needs no write."""
 
 
 def _read_state(disk: Disk) -> tuple[State, int, str, bool]:
@@ -143,6 +146,8 @@ class DurableState:
         self.claim_id: int | None = None
         """load keeps the value that the process has set, unless the store has one or needs none."""
         self.registry = Registry()
+        self.own_base_rounds: set[int] = set()
+        """Those of the loaded state and of later submissions. Each write removes the closed keys."""
         self.saved: State | None = None
         """The latest value that is known to be durable."""
         self.loaded_version = STORE_VERSION
@@ -162,6 +167,8 @@ class DurableState:
         self._fleet_id = fleet_id
         self._held: Commit | None = None
         self._unsaved_commits: list[Commit] = []
+        self._written_base_rounds: tuple[int, ...] = ()
+        """State.own_base_rounds of the latest write that has begun."""
         self._requested_generation = 0
         self._saved_generation = 0
         self._is_fence_saved = False
@@ -227,6 +234,7 @@ class DurableState:
         self._saved_roster_version = context.roster.version
         self.fence, self.is_unused, self.is_activated = state.fence, state.is_unused, state.is_activated
         self.incarnation, self.registry, self.saved = state.incarnation, state.registry, state
+        self.own_base_rounds, self._written_base_rounds = set(state.own_base_rounds), state.own_base_rounds
         if not state.is_unused and (state.claim_id or state.is_activated or state.incarnation != 0):
             self.claim_id = state.claim_id
         self.is_unfenced_copy = self.fence is None and self.is_unregistered_copy
@@ -356,6 +364,11 @@ class DurableState:
         generation = self.request_save()
         await self.changed.wait_until(lambda: self._saved_generation >= generation)
 
+    def has_saved_base_round(self, base_round: int) -> bool:
+        """Return whether the state file lists base_round, whether or not a running write replaces it."""
+        saved_rounds = self.saved.own_base_rounds if self.saved else ()
+        return base_round in saved_rounds and base_round in self._written_base_rounds
+
     def add_commit(self, commit: Commit) -> None:
         self._unsaved_commits = [*self._unsaved_commits[-MAX_UNSAVED_COMMIT_COUNT:], commit]
         self.request_save()
@@ -400,6 +413,10 @@ class DurableState:
             await self._save_commits(self._unsaved_commits[:1])
         generation, fence, held = self._requested_generation, self.fence, self._held
         ledger = context.ledger
+        self.own_base_rounds = {
+            item for item in self.own_base_rounds if ledger.settled.is_open((context.peer_id, item))
+        }
+        self._written_base_rounds = tuple(sorted({*self.own_base_rounds, ledger.round}))
         state = State(
             self._fleet_id,
             context.peer_id,
@@ -417,6 +434,7 @@ class DurableState:
             claim_id=self.claim_id,
             installed_recovery=context.installed_recovery if context.installed_epoch > ledger.epoch else None,
             frozen_epoch=context.frozen_epoch,
+            own_base_rounds=self._written_base_rounds,
         )
 
         if saves_commits:

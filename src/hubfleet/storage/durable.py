@@ -17,7 +17,7 @@ logger = logging.getLogger(__name__)
 
 ValueT = TypeVar("ValueT")
 
-STORE_VERSION = 5
+STORE_VERSION = 6
 """Version 3 adds the limits of updates and the ancestry of records, and version 4 the activation of a store."""
 MIN_STORE_VERSION = 1
 TEMPORARY_SUFFIX = ".tmp"

@@ -1,12 +1,8 @@
 """Keeps the keys of this peer's unsettled updates open, however late they arrive (promise P3).
 
-Only later keys of the same owner close a key (ledger/settled_lists.py), so the owner limits those. Every round for
-which it may have forgotten a key counts as one:
-
-- After a wipe or a restore, the rounds up to that of its incarnation. The earlier stores had no higher base round.
-- After a start, all rounds of its ledger, until it has caught up with a quorum. A power loss can remove a commit from
-  the ledger after the files of its keys were deleted. Of LIST_LENGTH, MAX_PENDING_COUNT are reserved for the keys above
-  that ledger, since no base round exceeds the state file's round by more.
+Only later keys of the same owner close a key (ledger/settled_lists.py), so the owner limits those. Its state file
+lists each key before the acknowledgement, so neither a power loss nor a deleted update file makes it forget one. After
+a wipe or a restore, every round up to that of its incarnation counts as a key: the earlier stores had no higher one.
 
 An update that this peer cannot read holds up its later ones only while a peer confirms a copy.
 Once no store of this peer can take it again, it is settled as lost if every member confirms that it has no data. If
@@ -18,7 +14,6 @@ from contextlib import suppress
 
 from hubfleet.aggregation.vector_store import VectorStore
 from hubfleet.consensus.follower import Follower
-from hubfleet.consensus.quorum_read import QuorumRead
 from hubfleet.consensus.registry import get_incarnation_round
 from hubfleet.consensus.state import DurableState
 from hubfleet.context import PeerContext
@@ -31,7 +26,8 @@ from hubfleet.updates.replicator import UpdateReplicator
 
 MAX_PENDING_COUNT = 8
 MAX_LATER_COUNT = LIST_LENGTH - MAX_PENDING_COUNT - 1
-"""How many later keys, pending, settled or forgotten, a pending key may have."""
+"""How many later keys, pending, settled or forgotten, a pending key may have. The rest of the list is a reserve for
+keys that a store of version 5 or earlier has forgotten."""
 
 
 class ReportLostUpdate(Message, frozen=True):
@@ -50,7 +46,6 @@ class PendingKeys:
         locator: ReplicaLocator,
         follower: Follower,
         state: DurableState,
-        quorum_read: QuorumRead,
     ) -> None:
         self._context = context
         self._vector_store = vector_store
@@ -58,7 +53,6 @@ class PendingKeys:
         self._locator = locator
         self._follower = follower
         self._state = state
-        self._quorum_read = quorum_read
         self._unreachable_rounds: set[int] = set()
         """The base rounds of the unreadable updates for which the latest search has found no replica."""
 
@@ -71,46 +65,52 @@ class PendingKeys:
         held_rounds = {entry.manifest.base_round for entry in self._replicator.list_own()}
         return held_rounds.union(self._list_unreadable_updates())
 
-    @property
-    def _is_caught_up(self) -> bool:
-        result, has_incarnation = self._quorum_read.result, self._state.incarnation is not None
-        return has_incarnation and result is not None and self._context.ledger.round >= result.highest_round
-
-    def _list_later_rounds(self, base_round: int, pending_rounds: Iterable[int]) -> set[int]:
-        """Return the rounds above base_round whose keys are in pending_rounds, settled, or possibly forgotten."""
-        ledger = self._context.ledger
-        last_unknown_round = ledger.round
-        if self._is_caught_up:  # A recovery may have abandoned the round of the incarnation.
-            last_unknown_round = min(ledger.round, get_incarnation_round(self._state.incarnation or 0))
+    def _list_later_rounds(self, base_round: int, own_rounds: Iterable[int]) -> set[int]:
+        """Return the rounds above base_round whose keys are in own_rounds, settled, or possibly of an earlier store."""
+        ledger, incarnation = self._context.ledger, self._state.incarnation
+        # A recovery may have abandoned the round of the incarnation.
+        last_unknown_round = min(
+            ledger.round, ledger.round if incarnation is None else get_incarnation_round(incarnation)
+        )
         return {
             *ledger.settled.list_later_base_rounds((self._context.peer_id, base_round)),
             *range(base_round + 1, last_unknown_round + 1),
-            *(item for item in pending_rounds if item > base_round),
+            *(item for item in own_rounds if base_round < item <= ledger.round),
         }
+
+    def _count_later_keys(self, base_round: int, *new_rounds: int) -> int:
+        own_rounds = {*self._list_pending_rounds(), *self._state.own_base_rounds, *new_rounds}
+        return len(self._list_later_rounds(base_round, own_rounds))
 
     def _is_refusal_permanent(self, base_round: int) -> bool:
         """Return whether check_new_key refuses base_round even after a restart that loses all update files."""
-        saved = self._state.saved
+        state = self._state
+        saved_rounds = filter(state.has_saved_base_round, state.own_base_rounds)
         return (
-            self._is_caught_up
-            and len(self._list_later_rounds(base_round, ())) > MAX_LATER_COUNT
-            and saved is not None
-            and saved.acceptor.round - 1 - base_round > MAX_LATER_COUNT
+            state.incarnation is not None
+            and len(self._list_later_rounds(base_round, saved_rounds)) > MAX_LATER_COUNT
+            and state.saved is not None
+            and state.saved.acceptor.round - 1 - base_round > MAX_LATER_COUNT
         )
 
-    async def wait_for_state_file(self, base_round: int) -> None:
-        """Wait until the reserve covers base_round, which needs no write of its own. Raises UnavailableError."""
-        state, min_round = self._state, base_round - MAX_PENDING_COUNT
+    async def save_key(self, base_round: int) -> None:
+        """Return once the state file lists base_round, or its key is closed. Raises UnavailableError."""
+        state, context = self._state, self._context
+        state.own_base_rounds.add(base_round)
+        if not state.has_saved_base_round(base_round):
+            state.request_save()
         if not await state.changed.wait_until(
-            lambda: state.saved and state.saved.acceptor.round > min_round,
-            self._context.settings.request_timeout,
+            lambda: state.has_saved_base_round(base_round) or base_round not in state.own_base_rounds,
+            context.settings.request_timeout,
         ):
-            raise UnavailableError(f"this peer has not stored round {min_round} yet; a retry is safe")
+            raise UnavailableError(
+                f"this peer's state file does not list base round {base_round} yet; a retry is safe"
+            )
 
     def check_new_key(self, base_round: int) -> None:
         """Raise InvalidUpdateError or UnavailableError unless this peer can take an update of an open key."""
         pending_rounds, held_count = self._list_pending_rounds(), len(self._replicator.list_own())
-        is_over_limit = len(self._list_later_rounds(base_round, pending_rounds)) > MAX_LATER_COUNT
+        is_over_limit = self._count_later_keys(base_round) > MAX_LATER_COUNT
         if is_over_limit and base_round in self._list_unreadable_updates():
             raise UnavailableError(  # A record that rejects it as lost may have been proposed.
                 f"this peer cannot read its update for base round {base_round}, which has over {MAX_LATER_COUNT} "
@@ -122,10 +122,10 @@ class PendingKeys:
             raise InvalidUpdateError(
                 f"base_round {base_round} has expired: max_staleness allows new updates from {oldest_round} on"
             )
-        if is_over_limit and not self._is_caught_up:
+        if is_over_limit and self._state.incarnation is None:
             raise UnavailableError(
                 f"base round {base_round} is over {MAX_LATER_COUNT} rounds old, and this peer cannot count its "
-                "later updates until it has caught up with a quorum; a retry is safe"
+                "later updates until a quorum has answered its new store; a retry is safe"
             )
         if is_over_limit:
             raise InvalidUpdateError(
@@ -139,12 +139,12 @@ class PendingKeys:
             )
         unreachable_rounds = self._unreachable_rounds.intersection(self._list_unreadable_updates())
         for pending_round in pending_rounds - unreachable_rounds:
-            later_count = len(self._list_later_rounds(pending_round, {*pending_rounds, base_round}))
+            later_count = self._count_later_keys(pending_round, base_round)
             if pending_round < base_round and later_count > MAX_LATER_COUNT:
                 raise UnavailableError(
                     f"this peer's update for base round {pending_round} is still deferred, and has "
-                    f"{MAX_LATER_COUNT} later ones, which is the limit, or this peer cannot count them since "
-                    "its start; retry when it is committed or rejected"
+                    f"{MAX_LATER_COUNT} later ones, which is the limit, counting one for each round before "
+                    "its store was wiped or copied; retry when it is committed or rejected"
                 )
 
     async def run(self) -> None:
@@ -153,7 +153,7 @@ class PendingKeys:
             self._unreachable_rounds = {
                 base_round
                 for base_round, update_id in self._list_unreadable_updates().items()
-                if len(self._list_later_rounds(base_round, self._list_pending_rounds())) >= MAX_LATER_COUNT
+                if self._count_later_keys(base_round) >= MAX_LATER_COUNT
                 and not await self._search_update(base_round, update_id)
             }
 

@@ -65,9 +65,10 @@ class Updates:
             context.peer_id, base_round, sample_count, compute_update_digest(digests, sample_count)
         )
         if context.ledger.settled.is_open(update.key):
-            await self._pending_keys.wait_for_state_file(base_round)
-        if context.ledger.settled.is_open(update.key):
             self._check_pending(update)
+            await self._pending_keys.save_key(base_round)
+        if context.ledger.settled.is_open(update.key):
+            self._check_pending(update)  # Another submission may have passed during the wait.
             entry = self._vector_store.open_entry(
                 Manifest.from_update(update, metrics, norms, checksum), VectorKind.UPDATE
             )
