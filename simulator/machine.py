@@ -5,12 +5,12 @@ import random
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Self
 
+from hubfleet.context import RestartRequiredError
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.genesis import UNUSED_MARKER, Genesis
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Member
 from hubfleet.peer.peer import Peer
-from hubfleet.recovery.rejoin import RestartRequiredError
 from hubfleet.views import StatusView
 from simulator.disk import VirtualDisk
 from simulator.keyring import SimulatedKeyring
@@ -74,7 +74,7 @@ class Machine(abc.ABC):
     def get_status(self) -> StatusView:
         return self.loop.call_now(self.peer.get_status)
 
-    def start(self) -> None:
+    def start(self, start_ledger: Ledger | None = None) -> None:
         """Restore power if it was lost, and start a process with a new clock."""
         genesis = self.genesis
         if self.is_running or self.is_retired or genesis is None:
@@ -97,6 +97,7 @@ class Machine(abc.ABC):
                 rng,
                 self.keyring,
                 lambda: fleet.unix_time + self.wall_clock_offset,
+                start_ledger=start_ledger,
             )
         )
         self._load_key()
@@ -178,9 +179,9 @@ class Machine(abc.ABC):
         fault = self.disk.read_fault
         try:
             await peer.run()
-        except RestartRequiredError:
+        except RestartRequiredError as error:
             self.kill()
-            self._fleet.scheduler.call_later(0.0, self._restart_after_exit, self.loop)
+            self._fleet.scheduler.call_later(0.0, self._restart_after_exit, self.loop, error.start_ledger)
             return
         except ConfigurationError as error:
             # A process that cannot read its state exits, and its service manager starts it again.
@@ -191,9 +192,9 @@ class Machine(abc.ABC):
             return
         raise RuntimeError("Peer.run returned before it was cancelled")
 
-    def _restart_after_exit(self, loop: VirtualLoop) -> None:
+    def _restart_after_exit(self, loop: VirtualLoop, start_ledger: Ledger | None = None) -> None:
         if self.loop is loop and self._power_cut_id is None:
-            self.start()
+            self.start(start_ledger)
 
     def _stop_process(self) -> None:
         self.cancel_pending_faults()

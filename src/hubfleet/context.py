@@ -12,6 +12,7 @@ from hubfleet.ledger.epoch import FIRST_EPOCH, Epoch
 from hubfleet.ledger.fork import Branches, may_vote
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.ledger import Ledger
+from hubfleet.ledger.replacement import ModelFormat
 from hubfleet.ledger.roster import Member, Roster
 from hubfleet.runtime.tasks import Signal, TaskOwner
 from hubfleet.storage.disk import Disk
@@ -21,6 +22,17 @@ from hubfleet.transport.keyring import Keyring, is_generation_accepted
 from hubfleet.transport.messenger import Messenger
 from hubfleet.transport.network import Network
 from hubfleet.transport.transfer_engine import TransferEngine
+
+
+class RestartRequiredError(Exception):
+    """Ends Peer.run, since one Peer has one Layout, and its ledger never moves to a lower round.
+
+    The caller must construct a new Peer, with start_ledger.
+    """
+
+    def __init__(self, reason: str, start_ledger: Ledger | None = None) -> None:
+        super().__init__(reason)
+        self.start_ledger = start_ledger
 
 
 class PeerContext:
@@ -35,11 +47,15 @@ class PeerContext:
         rng: random.Random,
         keyring: Keyring,
         get_unix_time: Callable[[], float],
+        start_ledger: Ledger | None,
     ) -> None:
         self.peer_id = peer_id
         self.genesis = genesis
         self.ledger = Ledger.from_genesis(genesis)
         """Known to be committed, though possibly not yet on this peer's disk."""
+        self.model_format: ModelFormat = (start_ledger or self.ledger).find_model_format(genesis)
+        self.is_store_open = False
+        """From then on, ledger always has model_format. A ledger with another one restarts the peer."""
         self.settings = self.roster.settings.clamp_heartbeat_interval()
         """roster.settings, with the heartbeat interval that is in effect. Every timeout follows these."""
         self._min_heartbeat_interval = 0.0
@@ -70,7 +86,7 @@ class PeerContext:
         self.tasks = TaskOwner()
         self.messenger = Messenger(peer_id, network, self.tasks, self, self.settings.request_timeout, keyring)
         self.transfer_engine = TransferEngine(
-            self.messenger, self.is_in_site, self.ledger.record.body.model.size
+            self.messenger, self.is_in_site, (start_ledger or self.ledger).record.body.model.size
         )
         self.roster_changed.subscribe(self.messenger.admission.close_unauthorized)
         self.epoch_changed.subscribe(self.messenger.admission.announce_epoch)
@@ -166,6 +182,9 @@ class PeerContext:
         is_descendant = ledger.round > current.round and ledger.may_descend_from(current)
         if is_descendant and ledger.epoch >= self.required_epoch and self.may_adopt(ledger):
             is_roster_changed = ledger.roster.version != self.roster.version
+            if is_roster_changed and self.is_store_open and self.has_other_format(ledger):
+                self.tasks.spawn(self.check_model_format(ledger))
+                return
             if ledger.epoch != current.epoch:
                 self.branches, self.installed_recovery, self.installed_epoch = (
                     (),
@@ -179,6 +198,13 @@ class PeerContext:
                 self.roster_changed.notify()
             if ledger.epoch != current.epoch:
                 self.epoch_changed.notify()
+
+    def has_other_format(self, ledger: Ledger) -> bool:
+        return ledger.find_model_format(self.genesis) != self.model_format
+
+    async def check_model_format(self, ledger: Ledger) -> None:
+        if self.has_other_format(ledger):
+            raise RestartRequiredError(f"the model of round {ledger.round} has another format", ledger)
 
     def set_min_heartbeat_interval(self, seconds: float) -> None:
         self._min_heartbeat_interval = seconds

@@ -115,6 +115,9 @@ class RoundView(msgspec.Struct, frozen=True):
     max_staleness: int | None = None
     is_recovered: bool = False
     """`hubfleet recover` adopted the round, so it has no voters."""
+    is_replaced: bool = False
+    """`hubfleet model set` chose the model: that of source_round, or else a file."""
+    source_round: int | None = None
 
 
 class UpdateView(msgspec.Struct, frozen=True, omit_defaults=True):

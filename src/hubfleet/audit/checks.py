@@ -57,12 +57,12 @@ def check_agreement(claims: Iterable[RoundClaim]) -> Iterator[Violation]:
 def check_chain(parent: RoundView, view: RoundView) -> Iterator[Violation]:
     """Each record names its parent, and a round without updates keeps the parent's model.
 
-    A recovery goes back to an older model if no survivor holds the parent's.
+    A recovery goes back to an older model if no survivor holds the parent's, and `model set` chooses any.
     """
     if view.parent_hash != parent.record_hash:
         message = f"round {view.round} has parent_hash {view.parent_hash}, expected {parent.record_hash}"
         yield Violation("P1", "chain", message)
-    if not view.updates and not view.is_recovered and view.model_hash != parent.model_hash:
+    if not (view.updates or view.is_recovered or view.is_replaced) and view.model_hash != parent.model_hash:
         yield Violation("P3", "empty_round", f"round {view.round} has no update but changes the model")
 
 

@@ -7,6 +7,7 @@ from typing import Annotated, Any, TypeAlias
 import msgspec
 
 from hubfleet.ledger.epoch import FIRST_EPOCH, Epoch
+from hubfleet.ledger.replacement import Replacement
 from hubfleet.ledger.roster import (
     ALL_SITES,
     MIN_QUORUM_SIZE,
@@ -68,6 +69,7 @@ class Change(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fie
     """Replaces Roster.signing_keys."""
     signer: bytes = b""
     """The one of Roster.signing_keys that has signed this change. Empty for the admin key."""
+    replacement: Replacement | None = None
 
     @property
     def needs_admin_key(self) -> bool:
@@ -186,6 +188,7 @@ class _Draft:
         self._kept_record_count = roster.kept_record_count
         self._timeline = roster.timeline
         self._extended_rounds = roster.extended_rounds
+        self._replacement_rounds = roster.replacement_rounds
         self._pins = roster.pins
         self._config = roster.config
         self._is_paused = roster.is_paused
@@ -232,6 +235,8 @@ class _Draft:
         self._timeline = change.timeline or self._timeline
         if change.extends_window:
             self._extended_rounds += (round_number + 1,)
+        if change.replacement:
+            self._replacement_rounds += (round_number,)
         self._settings = change.settings or self._settings
         self._versions.append(VersionParameters(round_number + 1, id_count, self._settings.max_staleness))
 
@@ -271,4 +276,5 @@ class _Draft:
             config=self._config,
             is_paused=self._is_paused,
             signing_keys=self._signing_keys,
+            replacement_rounds=self._replacement_rounds,
         )

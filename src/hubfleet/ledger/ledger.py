@@ -3,6 +3,7 @@
 Signatures are checked where a change arrives from outside the process: see PeerContext.verify_change.
 """
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
@@ -14,6 +15,7 @@ from hubfleet.ledger.change import CommittedChange, SignedChange, apply_changes,
 from hubfleet.ledger.epoch import FIRST_EPOCH, Epoch
 from hubfleet.ledger.genesis import Checkpoint, Genesis
 from hubfleet.ledger.record import Adjustment, Batch, Commit, EncodedRecord, ModelManifest, Record, Rejection
+from hubfleet.ledger.replacement import ModelFormat, Replacement
 from hubfleet.ledger.roster import Roster
 from hubfleet.ledger.settled import SettledKeys
 from hubfleet.ledger.size_history import SizeHistory
@@ -137,6 +139,18 @@ class Ledger:
     def epoch(self) -> Epoch:
         return self.last_recovery.decode().epoch if self.last_recovery else FIRST_EPOCH
 
+    def find_replacement(self, round_number: int) -> Replacement | None:
+        if round_number not in self.roster.replacement_rounds:
+            return None
+        return self.changes[self.roster.get_version(round_number)].signed.decode().replacement
+
+    def find_model_format(self, genesis: Genesis, round_number: float = math.inf) -> ModelFormat:
+        """Return the format of the model of round_number, by default of the latest."""
+        last_round = max((item for item in self.roster.replacement_rounds if item <= round_number), default=0)
+        if replacement := self.find_replacement(last_round):
+            return replacement.format
+        return ModelFormat(genesis.model_header, genesis.statistics, genesis.ties)
+
     def find_record_hash(self, round_number: int) -> bytes | None:
         """Return the hash of round_number on this branch, or None if it is later or precedes the ancestry."""
         if round_number == self.round:
@@ -169,7 +183,8 @@ class Ledger:
     ) -> SettledKeys:
         updates = [update for batch in batches for update in batch.iterate_updates()]
         updates += [rejection.update for rejection in rejections]
-        return self.settled.add(updates, self.round + 1, roster.get_max_staleness(self.round + 2))
+        max_staleness = roster.get_max_staleness(self.round + 2)
+        return self.settled.add(updates, self.round + 1, max_staleness, roster.last_replacement_round)
 
     def build_record(
         self,
@@ -192,6 +207,7 @@ class Ledger:
         """Return a record for the next round. Raises ValueError for a settled key or an invalid change."""
         roster = self.build_roster(change)
         settled = self._settle(batches, rejections, roster)
+        is_replacement = roster.last_replacement_round > self.round
         if unarchived_rounds is None:
             unarchived_rounds = self.record.body.unarchived_rounds
         body = Record(
@@ -208,7 +224,7 @@ class Ledger:
             delta=delta,
             live_peers=encode_bitmap(live_peers & roster.bitmap),
             adjustments=tuple(adjustments),
-            size_history=size_history or self.record.body.size_history,
+            size_history=None if is_replacement else size_history or self.record.body.size_history,
             started=encode_bitmap(self.started | promised),
             promised=encode_bitmap(promised),
             archived_round_count=max(archived_round_count, self.record.body.archived_round_count),
@@ -231,7 +247,11 @@ class Ledger:
             raise ValueError(f"the record of round {body.round} commits to other ancestors")
         entries = self._list_entries(body.change)
         roster = self._replay_changes(entries, ancestry.first_round)
-        if body.roster_digest != roster.digest or body.model.size != self.record.body.model.size:
+        replacement = body.change.decode().replacement if body.change else None
+        if replacement and (body.model.sha256 != replacement.sha256 or body.batches):
+            raise ValueError(f"the record of round {body.round} does not have the model of its change")
+        model_size = (replacement or self.record.body.model).size
+        if body.roster_digest != roster.digest or body.model.size != model_size:
             raise ValueError(f"the record of round {body.round} changes the roster or the model size")
         settled = self._settle(body.batches, body.rejections, roster)
         if settled.digest != body.settled_digest and self.settled.closed_round_count is None:

@@ -168,6 +168,12 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
     is_paused: bool = False
     signing_keys: dict[str, bytes] = {}
     """The public keys that may sign pins and config, by name."""
+    replacement_rounds: tuple[int, ...] = ()
+    """The rounds whose change has a Replacement, in ascending order."""
+
+    @property
+    def last_replacement_round(self) -> int:
+        return self.replacement_rounds[-1] if self.replacement_rounds else 0
 
     def find_pinned_round(self, site: str) -> int | None:
         return self.pins.get(site, self.pins.get(ALL_SITES))

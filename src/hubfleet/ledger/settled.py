@@ -23,12 +23,15 @@ class SettledKeys(msgspec.Struct, frozen=True, dict=True):
     """Every key with a lower base round is closed. None in round 0, and after a record of store versions 1 to 4,
     which closed every key below the window."""
     lists: SettledLists = ()
+    replacement_round: int = 0
+    """Every key with a lower base round is closed, since this round has replaced the model."""
 
     @cached_property
     def digest(self) -> bytes:
         window = self.oldest_base_round, sorted(self.bitmaps.items())
         is_legacy = self.closed_round_count is None
-        return compute_message_digest(window if is_legacy else (*window, self.closed_round_count, self.lists))
+        fields = window if is_legacy else (*window, self.closed_round_count, self.lists)
+        return compute_message_digest((fields, self.replacement_round) if self.replacement_round else fields)
 
     @property
     def lowest_open_base_round(self) -> int:
@@ -36,6 +39,10 @@ class SettledKeys(msgspec.Struct, frozen=True, dict=True):
 
     def is_open(self, key: UpdateKey) -> bool:
         """Return whether an update with this key can still be included."""
+        return key[1] >= self.replacement_round and self.is_unsettled(key)
+
+    def is_unsettled(self, key: UpdateKey) -> bool:
+        """Return whether key is open, or only a replacement of the model has closed it."""
         if key[1] >= self.oldest_base_round:
             return not self.is_known_settled(key)
         return key[1] >= self.lowest_open_base_round and is_open_below_window(self.lists, *key)
@@ -54,10 +61,12 @@ class SettledKeys(msgspec.Struct, frozen=True, dict=True):
         candidates = (*list_base_rounds(self.lists, peer), *self.bitmaps)
         return [item for item in candidates if item > base_round and self.is_known_settled((peer, item))]
 
-    def add(self, updates: Iterable[Update], round_number: int, max_staleness: int) -> Self:
+    def add(
+        self, updates: Iterable[Update], round_number: int, max_staleness: int, replacement_round: int = 0
+    ) -> Self:
         """Return the set after round_number settles updates. Raises ValueError if a key is not open.
 
-        max_staleness is that of the round after round_number.
+        max_staleness and replacement_round are those of the round after round_number.
         """
         added: dict[int, int] = {}
         for update in updates:
@@ -78,7 +87,7 @@ class SettledKeys(msgspec.Struct, frozen=True, dict=True):
             if base_round < oldest_base_round and base_round in bitmaps
         }
         lists = add_keys(self.lists, owners_below_window)
-        return type(self)(oldest_base_round, bitmaps, self.lowest_open_base_round, lists)
+        return type(self)(oldest_base_round, bitmaps, self.lowest_open_base_round, lists, replacement_round)
 
     def to_legacy(self) -> Self:
         """Return the set with every key below the window closed, as store versions 1 to 4 had it."""

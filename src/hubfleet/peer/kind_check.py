@@ -24,7 +24,7 @@ class KindsDigest(Message, frozen=True):
 class KindCheck:
     def __init__(self, context: PeerContext, links: Links, layout: Layout) -> None:
         digest = compute_digest(msgspec.msgpack.encode(layout.kinds))
-        self._own = KindsDigest(digest, context.genesis.statistics is not None)
+        self._own = KindsDigest(digest, context.model_format.statistics is not None)
         self._links = links
         self._differing_channels: set[Channel] = set()
         context.messenger.subscribe(KindsDigest, self._on_digest)

@@ -61,14 +61,21 @@ class Peer:
         keyring: Keyring,
         get_unix_time: Callable[[], float],
         sync_files: Callable[[Sequence[str]], None] = lambda subdirectories: None,
+        start_ledger: Ledger | None = None,
     ) -> None:
-        """sync_files is PeerDirectory.sync_files, for a disk to which other programs can copy files."""
-        self.layout = Layout(genesis.model_header, genesis.statistics, genesis.ties)
+        """sync_files is PeerDirectory.sync_files, for a disk to which other programs can copy files.
+
+        start_ledger is that of the RestartRequiredError that has ended the previous Peer.
+        """
+        self._start_ledger = start_ledger
         self._read_initial_model = read_initial_model
         self._sync_files = sync_files
         self._network = network
         self.genesis = genesis
-        self._context = context = PeerContext(peer_id, genesis, network, disk, rng, keyring, get_unix_time)
+        self._context = context = PeerContext(
+            peer_id, genesis, network, disk, rng, keyring, get_unix_time, start_ledger
+        )
+        self.layout = Layout(*msgspec.structs.astuple(context.model_format))
         self.components = components = PeerComponents(context, self.layout, genesis.fleet_id)
         self.driver = RoundDriver(components)
         self.changes = Changes(components)
@@ -108,7 +115,7 @@ class Peer:
 
     async def _start(self) -> None:
         context, components = self._context, self.components
-        await open_store(components, self._read_initial_model, self._sync_files)
+        await open_store(components, self._read_initial_model, self._sync_files, self._start_ledger)
         await context.messenger.start()
         for component in (
             components.disseminator,
@@ -302,6 +309,7 @@ class Peer:
         if body.round > self._context.ledger.round and body.roster_digest != roster.digest:
             # A stop can leave a stored round ahead of the state file, and of the log of changes.
             raise UnavailableError(f"this peer has not fetched the roster of round {body.round} yet")
+        replacement = self._context.ledger.find_replacement(body.round)
         return RoundView(
             round=body.round,
             record_hash=commit.record.hash.hex(),
@@ -328,6 +336,8 @@ class Peer:
             peer_count=roster.get_electorate(body.round).bit_count(),
             max_staleness=roster.get_max_staleness(body.round),
             is_recovered=is_recovered(commit, self._context.ledger),
+            is_replaced=replacement is not None,
+            source_round=replacement.source_round if replacement else None,
         )
 
     def has_model(self, round_number: int) -> bool:

@@ -9,6 +9,7 @@ from hubfleet.aggregation.vector_store import UPDATE_DIRECTORY
 from hubfleet.components import PeerComponents
 from hubfleet.dissemination.latest_model import LATEST_MODEL_PATH
 from hubfleet.ledger.genesis import UNUSED_MARKER
+from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Commit
 from hubfleet.recovery.rejoin import finish_abandonment
 from hubfleet.storage.durable import STORE_VERSION, suppress_read_only
@@ -21,6 +22,7 @@ async def open_store(
     components: PeerComponents,
     read_initial_model: Callable[[], bytes],
     sync_files: Callable[[Sequence[str]], None],
+    start_ledger: Ledger | None,
 ) -> None:
     """Return once the store is usable. While the disk fails, this retries and storage_error names the cause.
 
@@ -29,6 +31,8 @@ async def open_store(
     context, state = components.context, components.state
     context.tasks.spawn(_listen_during_slow_start(components))
     must_save = await state.load()
+    context.adopt(start_ledger or context.ledger)
+    await context.check_model_format(context.ledger)
     await finish_abandonment(components)
     await components.store.load()
     if state.fence or context.is_suspended:  # Otherwise _find_damage must be the first to read a record.
@@ -48,6 +52,8 @@ async def open_store(
     components.store.remember_commit(context.ledger.commit)
     state.add_commit(context.ledger.commit)
     await _replay_records(components)
+    await context.check_model_format(context.ledger)
+    context.is_store_open = True
 
 
 async def _listen_during_slow_start(components: PeerComponents) -> None:

@@ -10,6 +10,7 @@ from hubfleet.ledger.bitmap import encode_bitmap, make_bitmap
 from hubfleet.ledger.change import count_valid_rounds, sign_change
 from hubfleet.ledger.epoch import Epoch
 from hubfleet.ledger.ledger import Ledger
+from hubfleet.ledger.replacement import Replacement
 from hubfleet.ledger.roster import MIN_QUORUM_SIZE, Acknowledgement, Timeline
 from hubfleet.provisioning.admin_record import AdminRecord
 from hubfleet.provisioning.roster_edit import RosterEdit
@@ -127,6 +128,10 @@ class RecoveryDraft:
                 f"peer {parent.roster.get_name(plan.unfrozen[0])} has seen a round after {order.last_round}, "
                 "so the majority may be back, or another run of the command has frozen it"
             )
+        model, replacement = self.recovery_status.model, None
+        if plan.model_round is not None and plan.model_round < parent.roster.last_replacement_round:
+            model_format = parent.find_model_format(self.recovery_status.genesis, plan.model_round)
+            replacement = Replacement(model.sha256, model.size, model_format, plan.model_round)
         change = sign_change(
             parent.roster,
             parent.round,
@@ -138,8 +143,7 @@ class RecoveryDraft:
             timeline=Timeline(order.epoch.timeline_id, parent.round + 1),
             recovery_generation=order.epoch.generation,
             frozen_peers=encode_bitmap(make_bitmap(plan.survivors)),
+            replacement=replacement,
         )
-        request = InstallRecovery(
-            change, parent.record.hash, self.recovery_status.model, tuple(plan.unarchived_rounds)
-        )
+        request = InstallRecovery(change, parent.record.hash, model, tuple(plan.unarchived_rounds))
         return Installation(plan.source, request)

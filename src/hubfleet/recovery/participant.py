@@ -16,6 +16,7 @@ import msgspec
 
 from hubfleet.aggregation.vector_store import UPDATE_DIRECTORY
 from hubfleet.components import PeerComponents
+from hubfleet.context import RestartRequiredError
 from hubfleet.dissemination.latest_model import LATEST_MODEL_PATH
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.bitmap import decode_bitmap, has_bit
@@ -31,7 +32,6 @@ from hubfleet.recovery.plan import (
     build_recovered_ledger,
     list_kept_records,
 )
-from hubfleet.recovery.rejoin import RestartRequiredError
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.transport.channel import Message, RefusedError
 from hubfleet.transport.messenger import Reply
@@ -305,6 +305,8 @@ class RecoveryParticipant:
             # The ledger skips a kept proposal, so that the state file has its vote until it has the recovery.
             self._components.store.remember_commit(parent.commit)
             self._state.add_commit(parent.commit)
+            if context.has_other_format(ledger):  # The restart keeps only ledger.
+                await self._save_state()
         context.adopt(ledger)
         await self._save_state()
         return ledger.round, b""

@@ -19,10 +19,6 @@ _ROUND_PATTERNS = {
 }
 
 
-class RestartRequiredError(Exception):
-    """Ends Peer.run. The ledger of one Peer never moves to a lower round, so the caller must construct a new Peer."""
-
-
 async def finish_abandonment(components: PeerComponents) -> None:
     """Move the files that the loaded state marks as abandoned, if any. Waits while the disk fails."""
     context, state = components.context, components.state

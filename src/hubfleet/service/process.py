@@ -20,12 +20,13 @@ from hubfleet.api.monitoring.routes import list_monitoring_routes
 from hubfleet.api.routes.core import Routes
 from hubfleet.api.routes.members import MemberRoutes
 from hubfleet.api.server import serve_api
+from hubfleet.context import RestartRequiredError
 from hubfleet.dissemination.latest_model import LATEST_MODEL_PATH
 from hubfleet.errors import ConfigurationError
+from hubfleet.ledger.ledger import Ledger
 from hubfleet.peer.peer import Peer
 from hubfleet.provisioning.key_store import open_keyring
 from hubfleet.provisioning.peer_directory import PeerDirectory
-from hubfleet.recovery.rejoin import RestartRequiredError
 from hubfleet.runtime.shared_stderr import shared_stderr
 from hubfleet.runtime.tasks import run_concurrently
 from hubfleet.service.certificates import CertificateService
@@ -78,15 +79,17 @@ def run_peer(
         validate_trainer_spec(trainer_spec)
     settings = {**directory.config.trainer_settings, **(trainer_settings or {})}
     with directory.lock(), _create_shutdown_timer() as start_timer:
+        start_ledger = None
         while True:
             try:
                 serving = _serve_peer(
-                    directory, LocalDisk(directory.data_path), trainer_spec, settings, observer
+                    directory, LocalDisk(directory.data_path), trainer_spec, settings, observer, start_ledger
                 )
                 uvloop.run(run_until_signal(serving, start_timer))
                 break
             except RestartRequiredError as error:
                 logger.warning("restarting: %s", error)
+                start_ledger = error.start_ledger
     logger.info("stopped")
 
 
@@ -119,6 +122,7 @@ async def _serve_peer(
     trainer_spec: str | None,
     trainer_settings: Mapping[str, Any],
     observer: PeerObserver | None,
+    start_ledger: Ledger | None,
 ) -> None:
     """Closes disk. No file is read on the event loop, which must handle a stop signal if the disk hangs."""
     config = directory.config
@@ -138,6 +142,7 @@ async def _serve_peer(
             keyring,
             time.time,
             directory.sync_files,
+            start_ledger,
         )
         # A box that lacks an address of peer.toml may have changed it, or be the wrong box for a new directory.
         is_new = not await disk.run((directory.data_path / LATEST_MODEL_PATH).exists)

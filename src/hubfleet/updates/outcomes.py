@@ -5,6 +5,7 @@ answers with the keys that the record settles: 500 bytes for 4,000 updates, agai
 answers are cached, and only the record that settles the key is fetched.
 """
 
+import math
 from collections.abc import Callable
 from itertools import chain, islice
 from typing import TypeAlias
@@ -14,6 +15,7 @@ from hubfleet.context import PeerContext
 from hubfleet.errors import PrunedError, UnavailableError
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, has_bit, make_bitmap
 from hubfleet.ledger.record import EncodedRecord, RoundNumber, UpdateKey
+from hubfleet.ledger.replacement import REPLACED_REASON
 from hubfleet.ledger.round_ranges import contains_round, list_abandoned_ranges
 from hubfleet.ledger.settled_lists import LIST_LENGTH, is_open_below_window
 from hubfleet.runtime.buffers import Buffer
@@ -63,6 +65,11 @@ class UpdateOutcomes:
         """open_round is a round after which key was known to be open. Raises PrunedError or UnavailableError."""
         ledger = self._context.ledger
         peer_id, base_round = key
+        replacement_round = min(
+            (item for item in ledger.roster.replacement_rounds if item > base_round), default=math.inf
+        )
+        if replacement_round <= ledger.round and ledger.settled.is_unsettled(key):
+            return UpdateView(ledger.round, "rejected", reason=REPLACED_REASON)
         start_round, oldest_round = max(base_round, open_round) + 1, ledger.roster.oldest_record_round
         rounds = range(max(start_round, oldest_round), ledger.round + 1)
         last_round, later_count, width, is_complete = ledger.round, 0, 1, True
@@ -107,7 +114,8 @@ class UpdateOutcomes:
                 f"the rounds that could have settled update {update_id} were pruned or abandoned; "
                 f"the oldest round is {oldest_round}"
             )
-        return UpdateView(ledger.round, "rejected", reason="expired")
+        reason = REPLACED_REASON if replacement_round <= last_round else "expired"
+        return UpdateView(ledger.round, "rejected", reason=reason)
 
     async def _was_open_at_prune(self, key: UpdateKey) -> bool:
         """Return whether the latest prune shows that no deleted record has settled key. Raises UnavailableError."""

@@ -1,0 +1,24 @@
+"""What `hubfleet model set` signs: the model that replaces the next round's."""
+
+import msgspec
+
+from hubfleet.model.ties import Tie
+
+REPLACED_REASON = "model_replaced"
+"""Of the rejection of each update that was unsettled at a replacement, or is submitted later for an earlier round."""
+
+
+class ModelFormat(msgspec.Struct, frozen=True):
+    """The arguments of a Layout."""
+
+    header: bytes
+    statistics: tuple[str, ...] | None
+    ties: tuple[Tie, ...]
+
+
+class Replacement(msgspec.Struct, frozen=True):
+    sha256: bytes
+    size: int
+    format: ModelFormat
+    source_round: int | None = None
+    """The earlier round with this model, or None for a file."""
