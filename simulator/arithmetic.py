@@ -19,6 +19,7 @@ import numpy as np
 from hubfleet.model.header import Array
 from hubfleet.model.layout import Layout
 from hubfleet.runtime.buffers import Buffer
+from simulator.deltas import NEGLIGIBLE_VALUE
 
 ErrorKind: TypeAlias = Literal["zeros", "scale", "dropped_term", "one_value", "model", "sha256"]
 SUM_ERRORS: tuple[ErrorKind, ...] = ("zeros", "scale", "dropped_term", "one_value")
@@ -76,7 +77,8 @@ class FaultyKernels:
             result = sum_weighted(layout, offset, copies, *args, **options)
             for values in layout.split_range(offset, result):
                 _change_sum(fault, values)
-            fault.error_count += bytes(result) != bytes(expected)
+            pairs = zip(layout.split_range(offset, result), layout.split_range(offset, expected), strict=True)
+            fault.error_count += not all(np.allclose(*pair, rtol=0, atol=NEGLIGIBLE_VALUE) for pair in pairs)
             return result
 
         return sum_wrongly
@@ -133,4 +135,7 @@ def _change_sum(fault: ArithmeticFault, values: Array) -> None:
 def _change_value(rng: random.Random, values: Array) -> None:
     if len(values):
         with np.errstate(over="ignore", invalid="ignore"):
-            values[rng.randrange(len(values))] += rng.choice(VALUE_ERRORS) * (np.abs(values).max() or 1)
+            magnitude = np.abs(values).max()
+            values[rng.randrange(len(values))] += rng.choice(VALUE_ERRORS) * (
+                magnitude if magnitude > NEGLIGIBLE_VALUE else 1
+            )

@@ -3,7 +3,6 @@
 import random
 from dataclasses import dataclass, field, replace
 from functools import cached_property
-from typing import Literal
 
 from hubfleet.ledger.roster import Member, Roster, Settings
 
@@ -17,7 +16,6 @@ class Site:
     peer_count: int
     uplink_mbit: float | None = None
     downlink_mbit: float | None = None
-    batch_bits: Literal[8, 32] = 32
     roster_rate_factor: float = 1.0
     """The roster states this multiple of the site's true link rates."""
     round_trip_time: float | None = None
@@ -84,7 +82,7 @@ class FleetConfig:
             scaled_rates = [rate and rate * site.roster_rate_factor / self.byte_scale for rate in rates]
             name = f"p{peer_id}"
             address = f"{name}.invalid:7000"
-            members.append(Member(peer_id, name, f"s{site_index}", address, *scaled_rates, site.batch_bits))
+            members.append(Member(peer_id, name, f"s{site_index}", address, *scaled_rates))
         return members
 
 

@@ -16,7 +16,7 @@ class RoundReport:
 
 @dataclass(eq=False)
 class Submission:
-    """An update whose delta is value at coordinate and zero elsewhere."""
+    """An update whose delta is value at coordinate and negligible elsewhere."""
 
     peer: str
     base_round: int

@@ -5,11 +5,10 @@ import itertools
 from contextlib import suppress
 from functools import partial
 
-import numpy as np
-
 from hubfleet.errors import ConflictError, InvalidUpdateError, NotFoundError, PrunedError, UnavailableError
 from simulator.checkers.p3_exactly_once import ExactlyOnceChecker
 from simulator.checkers.remote_copies import RemoteCopyChecker
+from simulator.deltas import create_background
 from simulator.fleet import Fleet
 from simulator.history import Submission
 from simulator.host import Host
@@ -119,7 +118,7 @@ class Workload:
 
     async def _submit_once(self, host: Host, submission: Submission) -> bool:
         """Return False if the outcome is unknown."""
-        vector = np.zeros(self._fleet.config.coordinate_count, np.float32)
+        vector = create_background(self._fleet.config)
         vector[submission.coordinate] = submission.value
         try:
             update_id = await host.peer.submit_update(

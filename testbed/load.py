@@ -25,6 +25,9 @@ from testbed.workload import compute_sample_count, create_seeded_model
 
 TENSOR_NAME = "weights"
 RETRY_SECONDS = 0.2
+BACKGROUND_VALUE = 2.0**-80
+"""In place of zero. An all-zero part of a chunk is not sent, so a sparse delta would not load the links."""
+NEGLIGIBLE_VALUE = 2.0**-56
 
 
 def create_model(parameter_count: int) -> bytes:
@@ -67,7 +70,7 @@ class Load(Protocol):
 
 
 class ApiLoad:
-    """One client per peer. Its update for a base round is 1 at a coordinate of its own, and 0 elsewhere."""
+    """One client per peer. Its update for a base round is 1 at a coordinate of its own, and negligible elsewhere."""
 
     workload = None
 
@@ -94,7 +97,7 @@ class ApiLoad:
                 self._submit_update(state, name, base_round)
 
     def _submit_update(self, state: RunState, name: str, base_round: int) -> None:
-        delta = np.zeros(self._scenario.fleet.parameter_count, np.float32)
+        delta = np.full(self._scenario.fleet.parameter_count, BACKGROUND_VALUE, np.float32)
         delta[self._compute_coordinate(state.fleet.names.index(name), len(state.fleet.names), base_round)] = 1
         sample_count = compute_sample_count(self._scenario.seed, name, base_round)
         submission = Submission(name, base_round, sample_count, time.monotonic())
@@ -134,7 +137,7 @@ class ApiLoad:
                     )
                     weight = compute_weight(update.sample_count, update.base_round, view.round)
                     expected[coordinate] += clip_factor * weight / total_sample_count
-            wrong = np.flatnonzero(~np.isclose(actual, expected, rtol=2e-6, atol=0))
+            wrong = np.flatnonzero(~np.isclose(actual, expected, rtol=2e-6, atol=NEGLIGIBLE_VALUE))
             if wrong.size:
                 message = (
                     f"{wrong.size} weights of round {view.round} are wrong; coordinate {wrong[0]} is "

@@ -13,6 +13,7 @@ from hubfleet.views import RoundView, UpdateView
 from simulator import store
 from simulator.checkers.base import Checker
 from simulator.checkers.update_limits import LimitModel
+from simulator.deltas import NEGLIGIBLE_VALUE
 from simulator.fleet import TENSOR_NAME, Fleet
 from simulator.history import Submission
 from simulator.host import Host
@@ -195,7 +196,7 @@ class ExactlyOnceChecker(Checker):
                 magnitude[submission.coordinate] += abs(term)
         self._weights = safetensors.numpy.load(bytes(model))[TENSOR_NAME].astype(np.float64)
         # Rounding errors scale with the terms, which may nearly cancel when a coordinate is used again.
-        is_close = np.abs(self._weights - expected) <= 1e-6 * magnitude
+        is_close = np.abs(self._weights - expected) <= 1e-6 * magnitude + NEGLIGIBLE_VALUE
         if not is_close.all():
             index = int(is_close.argmin())
             self.report_violation(

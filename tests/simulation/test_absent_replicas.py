@@ -3,17 +3,17 @@
 from unittest import mock
 
 import msgspec
-import numpy as np
 import pytest
 
 from hubfleet.errors import UnavailableError
 from hubfleet.transport.admission import Denied
+from simulator.deltas import create_background
 from simulator.history import Submission
 from tests.simulation.test_membership import commit_change, run_fleet, submit_change
 
 
 def submit_update(simulation, host):
-    vector = np.zeros(simulation.config.coordinate_count, np.float32).tobytes()
+    vector = create_background(simulation.config).tobytes()
     return simulation.call_peer(host, lambda peer: peer.submit_update(host.ledger.round, 1, vector))
 
 

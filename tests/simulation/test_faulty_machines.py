@@ -4,15 +4,12 @@ import asyncio
 import errno
 import io
 import re
-import sys
 
 import numpy as np
 import pytest
 
-from hubfleet.codec import quantization
 from hubfleet.ledger.roster import Settings
-from hubfleet.model.files import decode_file
-from simulator import FleetConfig, Simulation, Site, create_sites
+from simulator import FleetConfig, Simulation, create_sites
 from tests.simulation.fleets import create_config, find_host_with_role, predict_relay_ids, run_to_round
 
 DATA_PATH_PREFIXES = ("scratch/", "updates/")
@@ -76,46 +73,6 @@ def test_wrong_sum_is_not_committed_and_only_its_peer_is_named(role, error, monk
     assert [len(view.updates) for view in views] == [12] * 3
     assert not any(host.name in view.hubs for view in views)
     assert list_accused(timeline) == [host.name]
-
-
-@pytest.mark.parametrize(("kernel", "role"), [("quantize", "relay"), ("dequantize", "hub")])
-def test_wrong_8_bit_coding_is_not_committed(kernel, role, monkeypatch):
-    timeline, function = io.StringIO(), getattr(quantization, kernel)
-    config = create_config((Site(3, batch_bits=8),) * 4, coordinates_per_peer=1)
-    relay_ids = predict_relay_ids(config, 1, base_round=1)
-    with Simulation(config, 1, timeline, True) as simulation:
-        run_to_round(simulation, 1)
-        simulation.run_for(1.0)
-        host = find_host_with_role(simulation, role, relay_ids)
-        host.has_had_hardware_fault = True
-
-        def return_zeros(*arguments):
-            result = function(*arguments)
-            return bytes(len(result)) if asyncio.get_running_loop() is host.loop else result
-
-        for name, module in list(sys.modules.items()):
-            if name.startswith("hubfleet.") and vars(module).get(kernel) is function:
-                monkeypatch.setattr(module, kernel, return_zeros)
-
-        view = run_to_round(simulation, 2)
-
-        weights = [
-            np.concatenate(
-                list(decode_file(simulation.call_peer(host, lambda p, n=n: p.get_model(n))).values())
-            )
-            for n in (1, 2)
-        ]
-    # Each update changes one weight by 1 to 2 times its share, unless that is below half a code of its batch.
-    sites = {update.peer: simulation.hosts_by_name[update.peer].site for update in view.updates}
-    negligible_count = sum(
-        any(
-            sites[item.peer] == sites[other.peer] and other.weight >= 127 * item.weight
-            for other in view.updates
-        )
-        for item in view.updates
-    )
-    assert (weights[1] == weights[0]).sum() <= negligible_count
-    assert (len(view.updates), list_accused(timeline)) == (12, [host.name])
 
 
 def test_parent_that_changes_in_the_memory_of_the_coordinator_is_not_built_on():

@@ -9,6 +9,7 @@ from hubfleet.aggregation.routes import Routes
 from hubfleet.errors import UnavailableError
 from hubfleet.ledger.roster import Acknowledgement, Settings
 from simulator import Simulation, Site
+from simulator.deltas import create_background
 from simulator.large_fleet import scale_flow_control
 from simulator.violation import Violation
 from tests.simulation.fleets import create_config, run_to_round
@@ -44,7 +45,7 @@ def list_replica_sites(simulation, update_id):
 
 def submit_update(simulation, host):
     """Submit a delta of zeros in place of the trainer of host, which must not have submitted for its round."""
-    vector = bytes(4 * simulation.config.coordinate_count)
+    vector = create_background(simulation.config).tobytes()
     return simulation.call_peer(host, lambda peer: peer.submit_update(host.ledger.round, 1, vector, {}))
 
 

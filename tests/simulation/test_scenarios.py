@@ -7,6 +7,7 @@ import pytest
 from hubfleet.archive.replicas import compute_grace_period
 from hubfleet.errors import UnavailableError
 from simulator import FleetConfig, Simulation, create_sites
+from simulator.deltas import create_background
 
 
 def create_config(*site_sizes, **options):
@@ -54,7 +55,7 @@ def test_peer_with_a_full_disk_says_why_acknowledges_nothing_and_recovers():
         assert "No space left" in status.storage_error
         assert not status.is_voter
         assert host.name not in simulation.history.views[5].voters
-        vector = bytes(host.peer.layout.vector_size)
+        vector = create_background(simulation.config).tobytes()
         with pytest.raises(UnavailableError):
             simulation.call_peer(host, lambda peer: peer.submit_update(status.round, 1, vector))
         host.set_disk_full(False)

@@ -5,15 +5,14 @@ import dataclasses
 from types import SimpleNamespace
 
 import pytest
-from msgspec.structs import replace
 
 from hubfleet.aggregation.vector_store import VectorKind
 from hubfleet.coordinator.hub_assignment import HubAssignment
 from hubfleet.errors import InvalidUpdateError, UnavailableError
 from hubfleet.ledger.roster import Settings
 from simulator import Simulation, Site
+from simulator.deltas import create_background
 from tests.simulation.fleets import create_config, find_host_with_role, run_to_round
-from tests.simulation.test_membership import commit_change
 
 UNSTATED_RATES_CONFIG = create_config(
     (Site(1, 100.0, 100.0),) * 5, coordinates_per_peer=2**16, has_rates_in_roster=False
@@ -22,7 +21,7 @@ UNSTATED_RATES_CONFIG = create_config(
 
 def create_slow_site_config(collect_timeout):
     return create_config(
-        (Site(2, 0.33, 100.0, 32), *[Site(1, 100.0, 100.0)] * 8),
+        (Site(2, 0.33, 100.0), *[Site(1, 100.0, 100.0)] * 8),
         settings=Settings(round_period=0.0, collect_timeout=collect_timeout, hub_count=3),
         coordinates_per_peer=2**16,
         training_time=5.0,
@@ -34,28 +33,9 @@ def limit_first_uplink(simulation, copy_seconds):
     simulation.workload.is_submitting = False
     simulation.start_all()
     simulation.wait_for_round(1, simulation.hosts)
-    vector = bytes(4 * simulation.config.coordinate_count)
+    vector = create_background(simulation.config).tobytes()
     simulation.network.site_ports[0].uplink.set_rate(8e-6 * len(vector) / copy_seconds)
     return simulation.hosts[0], vector
-
-
-def test_upload_keeps_its_encoding_if_batch_bits_change_before_a_replica_is_lost():
-    with Simulation(create_slow_site_config(collect_timeout=30.0), 0) as simulation:
-        simulation.start_all()
-        simulation.run_for(25.0)
-        replica, senders = simulation.find_hosts_with_role("hub")[0], simulation.hosts[:2]
-        checker = simulation.monitor.exactly_once
-        updated = [replace(host.member, batch_bits=8) for host in senders]
-        commit_change(simulation, simulation.hosts[-1], updated=updated)
-        simulation.run_for(2.0)
-        update_ids = {simulation.history.submissions[host.name, 0][0].update_id for host in senders}
-        assert update_ids <= checker.acknowledgements.keys() - checker.included_rounds.keys()
-
-        replica.lose_power()
-
-        simulation.run_until(
-            lambda: update_ids <= checker.included_rounds.keys(), 180, "the slow site's updates"
-        )
 
 
 @pytest.mark.parametrize("seed", range(2))

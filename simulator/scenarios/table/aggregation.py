@@ -110,21 +110,6 @@ def _list_volume_scenarios() -> Iterator[Scenario]:
             Finish(),
         ],
     )
-    # The audit of Finish requires exact weights.
-    yield Scenario(
-        "eight-bit-site",
-        create_slow_training_config(
-            (Site(3, 10.0, 10.0, batch_bits=8), Site(3, 10.0, 10.0), *create_sites(3, 3)),
-            coordinates_per_peer=1024,
-        ),
-        [
-            UseEvenSampleCounts(),
-            *start_fleet(1),
-            *run_round(2, 12),
-            Expect(MaxSiteTraffic(ALL[:3], until="spread") <= 0.26, "models uploaded with 8 bits"),
-            Expect(MaxSiteTraffic(ALL[3:6], until="spread") == 1, "models uploaded with 32 bits"),
-        ],
-    )
 
 
 def _list_relay_scenarios() -> Iterator[Scenario]:
