@@ -73,6 +73,10 @@ class AdminClient(ProbingClient):
         )
         return self._decode_response(self._post_msgpack(target, change), ChangeView)
 
+    def upload_model(self, model: bytes) -> None:
+        """Send the model of a change that waits for it."""
+        self._send_request("POST", "/v1/changes/model", model)
+
     def send_renewal_requests(self, requests: Sequence[RenewCertificate]) -> list[Outcome]:
         response = self._send_request("POST", "/v1/certificates", msgspec.json.encode(requests))
         return self._decode_response(response, list[Outcome])

@@ -1,7 +1,7 @@
 """The init command: provision a fleet from an inventory."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, TypeAlias
 
 import typer
 
@@ -21,6 +21,11 @@ from hubfleet.runtime.text import format_list
 from hubfleet.storage.local_disk import measure_free_bytes
 
 _DEFAULTS = Settings()
+
+StatisticsOption: TypeAlias = Annotated[
+    list[str] | None,
+    typer.Option(metavar="PATTERN", help="Further tensors that are measured, such as '*.ema'. Repeatable."),
+]
 
 
 def init_fleet(
@@ -45,12 +50,7 @@ def init_fleet(
     update_limits: UpdateLimitsOption = True,
     acknowledgement: AcknowledgementOption = None,
     max_update_norm: MaxUpdateNormOption = None,
-    statistics: Annotated[
-        list[str] | None,
-        typer.Option(
-            metavar="PATTERN", help="Further tensors that are measured, such as '*.ema'. Repeatable."
-        ),
-    ] = None,
+    statistics: StatisticsOption = None,
 ) -> None:
     """Create a fleet's credentials and one directory to copy to each box."""
     settings = Settings(
@@ -65,14 +65,16 @@ def init_fleet(
     )
     rows = read_inventory(inventory)
     roster = build_roster(rows, settings)
-    try:
-        model_data = model.read_bytes()
-    except OSError as error:
-        raise ConfigurationError(f"cannot read the model {model}: {error.strerror}") from error
+    model_data = read_model_file(model)
     # The sync protects the CA key, which cannot be regenerated.
     kinds = create_fleet(rows, model_data, settings, output_directory, sync_file_system, statistics or ())
     typer.echo(f"Created a fleet in {output_directory} (peers: {len(rows)}, sites: {len(roster.by_site)}).")
-    _print_kinds(kinds, is_declared=read_declaration(model_data).statistics is not None)
+    print_kinds(kinds)
+    if read_declaration(model_data).statistics is None:
+        typer.echo(
+            "The model declares no statistics, so their names and values decided. If a buffer is missing from "
+            "`hubfleet tensors`, run `init` again with --statistics."
+        )
     layout, free_bytes = Layout(extract_header(model_data)), measure_free_bytes(output_directory)
     typer.echo(
         f"Link bound: {compute_link_bound(roster, max(layout.model_size, layout.vector_size)):.2f} s per round "
@@ -85,12 +87,14 @@ def init_fleet(
     typer.echo(f"Keep {output_directory / 'admin'} private and backed up. No peer needs it.")
 
 
-def _print_kinds(kinds: TensorKinds, is_declared: bool) -> None:
+def read_model_file(path: Path) -> bytes:
+    try:
+        return path.read_bytes()
+    except OSError as error:
+        raise ConfigurationError(f"cannot read the model {path}: {error.strerror}") from error
+
+
+def print_kinds(kinds: TensorKinds) -> None:
     ties = [" = ".join(view.name for view in tie) for tie in kinds.ties]
     for label, names in (("Statistics", kinds.statistics or ()), ("Tied tensors", ties)):
         typer.echo(escape_text(f"{label}: {format_list(names) or 'none'}."))
-    if not is_declared:
-        typer.echo(
-            "The model declares no statistics, so their names and values decided. If a buffer is missing from "
-            "`hubfleet tensors`, run `init` again with --statistics."
-        )

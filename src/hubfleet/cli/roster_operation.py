@@ -19,7 +19,6 @@ from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.errors import ChangeRefusedError, InvalidSignatureError
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.round_ranges import parse_ranges
-from hubfleet.model.layout import Layout
 from hubfleet.provisioning.admin import AdminDirectory
 from hubfleet.provisioning.enrolment import Enrolment
 from hubfleet.provisioning.roster_edit import RosterEdit
@@ -102,7 +101,7 @@ class RosterOperation:
             "removed": [roster.get_name(peer_id) for peer_id in edit.removed],
             "updated": updated,
         }
-        layout = Layout(self.admin.read_genesis().model_header)
+        layout = self.ledger.find_model_format(self.admin.read_genesis()).create_layout()
         known_warnings = set(iterate_warnings(roster, layout.model_size, layout.vector_size))
         for warning in iterate_warnings(edit.build_roster(), layout.model_size, layout.vector_size):
             if warning not in known_warnings and (edit.added or updated or edit.get_changed_settings()):

@@ -3,25 +3,35 @@
 from pathlib import Path
 
 from hubfleet.cli.common import JsonOption, PeerDirectoryOption, print_json, print_table
+from hubfleet.consensus.state import CHANGES_PATH
+from hubfleet.ledger.change import CommittedChange
+from hubfleet.ledger.ledger import Ledger
+from hubfleet.ledger.replacement import ModelFormat
 from hubfleet.model.header import parse_header
-from hubfleet.model.layout import Layout
 from hubfleet.provisioning.peer_directory import PeerDirectory
+from hubfleet.storage.durable import decode_with_checksum
+
+
+def _read_model_format(directory: PeerDirectory) -> ModelFormat:
+    genesis, path = directory.read_genesis(), directory.data_path / CHANGES_PATH
+    changes = decode_with_checksum(path.read_bytes(), tuple[CommittedChange, ...]) if path.exists() else ()
+    replacement = next(filter(None, (entry.signed.decode().replacement for entry in reversed(changes))), None)
+    return replacement.format if replacement else Ledger.from_genesis(genesis).find_model_format(genesis)
 
 
 def list_tensors(peer_directory: PeerDirectoryOption = Path(), as_json: JsonOption = False) -> None:
     """List the model's tensors, and which of them are statistics or tied. The peer need not be running."""
-    genesis = PeerDirectory(peer_directory).read_genesis()
-    statistics = Layout(genesis.model_header, genesis.statistics).statistics
-    first_names = {view.name: tie[0].name for tie in genesis.ties for view in tie[1:]}
+    layout = _read_model_format(PeerDirectory(peer_directory)).create_layout()
+    first_names = {view.name: tie[0].name for tie in layout.ties for view in tie[1:]}
     rows = [
         {
             "name": tensor.name,
             "dtype": tensor.dtype.name,
             "shape": list(tensor.shape),
-            "kind": "statistic" if tensor.name in statistics else "parameter",
+            "kind": "statistic" if tensor.name in layout.statistics else "parameter",
             "tied_to": first_names.get(tensor.name),
         }
-        for tensor in parse_header(genesis.model_header).tensors
+        for tensor in parse_header(layout.header).tensors
     ]
     if as_json:
         for row in rows:

@@ -263,6 +263,13 @@ class Coordinator:
         if request.round != ledger.round + 1 or roster.timeline != ledger.roster.timeline:
             raise RefusedError(f"the change cannot be proposed in round {ledger.round + 1}")
         pending_change = PendingRosterChange(request.change, ledger.roster, roster, self.round.liveness)
+        replacement, model = (
+            request.change.decode().replacement,
+            request.candidate and request.candidate.model,
+        )
+        expected = (replacement.sha256, replacement.size, False) if replacement else None
+        if expected != ((model.sha256, model.size, pending_change.changes_membership) if model else None):
+            raise RefusedError("a replacement needs the manifest of its model, and must keep the members")
         await self.changed.wait_until(
             lambda: pending_change.has_live_quorum(get_time()) or not self._is_running,
             context.heartbeat_interval,

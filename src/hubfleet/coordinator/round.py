@@ -13,6 +13,9 @@ DISSEMINATE  Peers fetch the delta, add it to the parent, store the model, and r
 ACCEPT       Paxos phase 2, for the model that a quorum has reported. No vote can bind a round to a model
              that only a slow or a faulty peer has.
 
+A Replacement of the model goes from any phase before ACCEPT to DISSEMINATE, with the whole model as the candidate.
+If it stops spreading, the ballot drops that change, and returns to COLLECT.
+
 Failover is one transition, back to COLLECT under a new plan, which excludes a peer that is lost, has failed, or
 needs a backup by the progress rule. The sites send only that peer's chunks again. An earlier candidate keeps
 spreading meanwhile, and wins if a quorum reports it first. If failovers or slow links use up the time of
@@ -42,6 +45,7 @@ from hubfleet.coordinator.round_content import RoundContent
 from hubfleet.coordinator.round_timing import RoundTiming
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, has_bit, make_bitmap
 from hubfleet.ledger.record import LOST_REASON, EncodedRecord, Rejection, Update, UpdateKey
+from hubfleet.ledger.size_history import SizeHistory
 from hubfleet.membership.pending_change import PendingRosterChange, ProposeChange
 from hubfleet.overlay.plan import PHASE_ONE_HEARTBEATS, CandidateDelta, CandidateProgress, CandidateResult
 from hubfleet.transport.channel import RefusedError
@@ -139,6 +143,8 @@ class Round:
         """A fence waited for this round before it opened, which a full archive prevents."""
         self._archived_rounds: set[int] = set()
         self._pending_change: PendingRosterChange | None = None
+        self._replacement: CandidateDelta | None = None
+        """The model that _pending_change needs in its record."""
         self._plan_id = 0
         self._shard_maps: dict[bytes, ShardMap] = {}
         self._shard_owners = 0
@@ -273,7 +279,7 @@ class Round:
         elif not self._pending_change and not request.is_probe:
             if self.phase == Phase.ACCEPT:
                 raise RefusedError(f"round {request.round} is already being decided")
-            self._pending_change = pending_change
+            self._pending_change, self._replacement = pending_change, request.candidate
             self._close_by(now + self._settings.heartbeat_interval)
         return pending_change.get_live(now).bit_count()
 
@@ -296,9 +302,11 @@ class Round:
         """Call after any event, and at get_wake_time. After an Outcome the object must not be used."""
         if self.phase == Phase.PREPARE:
             self._advance_prepare(now)
-        if self._candidate and self.phase != Phase.ACCEPT:
+        if self._replacement:
+            self._advance_replacement(self._replacement, now)
+        elif self._candidate and self.phase != Phase.ACCEPT:
             self._propose_reported_model(*self._candidate, now)
-        if Phase.PREPARE < self.phase < Phase.ACCEPT:
+        if Phase.PREPARE < self.phase < Phase.ACCEPT and not self._replacement:
             self._replace_workers(now)
             if self._should_defer_batches(now):
                 self._close_without_batches(now)
@@ -347,6 +355,19 @@ class Round:
             return
         # Rule S9: a round that cannot be archived would take the disk space that the commit of a prune needs.
         if not self._is_archive_full(now) or timing.early_close_time < math.inf:
+            self._start_plan(now)
+
+    def _advance_replacement(self, candidate: CandidateDelta, now: float) -> None:
+        if not Phase.PREPARE < self.phase < Phase.ACCEPT:
+            return
+        inputs = RoundInputs(candidate.plan_id, (), (), (), {}, (), SizeHistory())
+        if self._candidate != (candidate, inputs):
+            self._start_dissemination(candidate, inputs, now)
+        self._propose_reported_model(candidate, inputs, now)
+        has_source = self.liveness.get_live_peers(now) & make_bitmap(candidate.hubs)
+        if now - self._progress_time > (self._get_stall_timeout() if has_source else self._failure_timeout):
+            logger.warning("round %d goes on without its new model", self._ledger.round + 1)
+            self._pending_change = self._replacement = self._candidate = None
             self._start_plan(now)
 
     def _is_archive_full(self, now: float) -> bool:

@@ -68,6 +68,8 @@ class ModelDisseminator:
         """
         self.held: Commit | None = None
         """The latest committed round whose record and model are durable here."""
+        self.offered: ModelBuffer | None = None
+        """The model of the Replacement that an operator submits through this peer."""
         self.held_changed = Signal()
         self.result_changed = Signal()
         self._context = context
@@ -174,6 +176,8 @@ class ModelDisseminator:
 
     async def read_model(self, round_number: int, manifest: ModelManifest) -> Buffer | None:
         """Return the verified model if it is in memory or on disk."""
+        if self.offered and self.offered.manifest == manifest:
+            return self.offered.data
         if (cached := self._cached) and cached.manifest == manifest:
             if await self._context.disk.run(lambda: manifest.matches(cached.data)):
                 return cached.data.toreadonly()
@@ -229,7 +233,10 @@ class ModelDisseminator:
         """Return the ways to the models that this peer lacks: the newest round first, and a delta before a model."""
         ledger, state, targets = self._context.ledger, self._candidate, []
         candidate = self._proposal if self._proposal and self._proposal.round == ledger.round + 1 else None
-        if state and not state.is_evaluated and (parent := self._find_parent(ledger.round + 1)):
+        if state and not state.is_evaluated and (model := state.candidate.model):
+            hubs = state.candidate.hubs
+            targets.append(Target(ledger.round + 1, model, hubs, ledger.record.live_peers, None, None))
+        elif state and not state.is_evaluated and (parent := self._find_parent(ledger.round + 1)):
             delta = state.candidate.delta or ModelManifest.from_chunk_digests(0, 1, ())
             targets.append(
                 Target(ledger.round + 1, delta, state.candidate.hubs, ledger.record.live_peers, None, parent)
@@ -404,14 +411,14 @@ class ModelDisseminator:
 
     def _has_local_copy(self, target: Target) -> bool:
         sha256 = target.manifest.sha256
-        is_cached = self._cached is not None and self._cached.manifest.sha256 == sha256
+        is_cached = any(item and item.manifest.sha256 == sha256 for item in (self._cached, self.offered))
         return is_cached or self._store.has_model(self._find_source_round(target), sha256)
 
     def _find_source_round(self, target: Target) -> int:
-        """Return the stored round that may have the model of target. A recovery can reuse that of any round."""
-        store, timeline = self._store, self._context.roster.timeline
-        is_recovery = timeline is not None and timeline.first_round == target.round
-        rounds = store.recent_rounds | store.archived_rounds if is_recovery else ()
+        """Return the stored round that may have the model of target. A signed change can reuse that of any round."""
+        store = self._store
+        may_be_reused = not target.parent and (target.record is None or target.record.body.change)
+        rounds = store.recent_rounds | store.archived_rounds if may_be_reused else ()
         return next(
             (item for item in rounds if store.has_model(item, target.manifest.sha256)), self.held_round
         )
@@ -547,7 +554,13 @@ class ModelDisseminator:
                 context.faults.report_own_fault("it computes another SHA-256 of a model than a quorum")
                 self._next_check_time = get_time() + context.settings.failure_timeout
                 return
-        await self._save_model(target.round, model)
+        is_saved, state = await self._save_model(target.round, model), self._candidate
+        if is_saved and state and (context.ledger.round + 1, state.candidate.id) == target.key:
+            state.is_evaluated, state.result = (
+                True,
+                CandidateResult(model.manifest, has_same_statistics=False),
+            )
+            self.result_changed.notify()
 
     async def _save_model(self, round_number: int, model: ModelBuffer) -> bool:
         self._cached, self._save_time = model, get_time()

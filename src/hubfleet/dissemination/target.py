@@ -15,7 +15,7 @@ class Target:
     hubs: tuple[int, ...]
     live_peers: int
     record: EncodedRecord | None
-    """None for the delta of a candidate delta."""
+    """None for a CandidateDelta."""
     parent: ModelManifest | None
     """The model on this disk to which the delta is added. None if manifest describes a model."""
 

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from hubfleet.model.layout import Layout
 from hubfleet.model.ties import Tie
 
 REPLACED_REASON = "model_replaced"
@@ -9,11 +10,12 @@ REPLACED_REASON = "model_replaced"
 
 
 class ModelFormat(msgspec.Struct, frozen=True):
-    """The arguments of a Layout."""
-
     header: bytes
     statistics: tuple[str, ...] | None
     ties: tuple[Tie, ...]
+
+    def create_layout(self) -> Layout:
+        return Layout(self.header, self.statistics, self.ties)
 
 
 class Replacement(msgspec.Struct, frozen=True):

@@ -16,9 +16,12 @@ import msgspec
 from hubfleet.components import PeerComponents
 from hubfleet.consensus.messages import Heartbeat
 from hubfleet.consensus.paxos import Ballot
+from hubfleet.dissemination.model_buffer import ModelBuffer
 from hubfleet.errors import UnavailableError
 from hubfleet.ledger.change import Change, SignedChange
 from hubfleet.ledger.errors import ChangeRefusedError, InvalidSignatureError
+from hubfleet.ledger.record import ModelManifest
+from hubfleet.ledger.replacement import Replacement
 from hubfleet.ledger.roster import Roster
 from hubfleet.membership.member_drain import (
     DRAIN_STEP,
@@ -30,12 +33,16 @@ from hubfleet.membership.member_drain import (
     serve_preparation,
 )
 from hubfleet.membership.pending_change import ProposeChange
+from hubfleet.overlay.plan import CandidateDelta
 from hubfleet.recovery.fork_monitor import KnownBranches
+from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, collect_responses, get_time
 from hubfleet.transport.admission import Denied
 from hubfleet.transport.channel import RefusedError
 from hubfleet.views import ChangeView
 
+UPLOAD_STEP = "the upload of the model"
+"""The client answers this ChangeView.waiting_for with add_model."""
 RETRY_HEARTBEATS = 0.5
 ROUND_TRIP_SAMPLE_COUNT = 3  # The first one may include a handshake.
 MAX_STAGING_COUNT = 2
@@ -45,6 +52,7 @@ MAX_STAGING_COUNT = 2
 @dataclass
 class _Attempt:
     signed: SignedChange
+    replacement: Replacement | None
     waiting_for: str = "the coordinator"
     offered_round: int = -1
     """The latest round whose coordinator may have accepted the change."""
@@ -110,11 +118,15 @@ class Changes:
             raise ChangeRefusedError("only a recovery can set the timeline")
         if not self._is_decided(change):
             self._components.archive.pruner.announce_change(signed)
-            attempt = self._attempts.setdefault(signed, _Attempt(signed, is_inherited=is_repeated))
+            attempt = self._attempts.setdefault(
+                signed, _Attempt(signed, change.replacement, is_inherited=is_repeated)
+            )
             attempt.expiry_time = get_time() + timeout + context.settings.request_timeout
             if not attempt.is_running and not attempt.refusal:
                 attempt.is_running = True
                 context.tasks.spawn(self._run_attempt(change, attempt, skips_drain))
+            if self._lacks_model(attempt) and not attempt.refusal:
+                return ChangeView("pending", waiting_for=UPLOAD_STEP)
             await self._ended.wait_until(lambda: self._is_decided(change) or attempt.refusal, timeout)
             if not self._is_decided(change):
                 if refusal := attempt.refusal:
@@ -122,6 +134,28 @@ class Changes:
                     raise refusal
                 return ChangeView("pending", waiting_for=attempt.waiting_for)
         return ChangeView("committed", self._find_round(signed, change))
+
+    def check_model_size(self, size: int | None) -> None:
+        if not any(item.replacement and item.replacement.size == size for item in self._attempts.values()):
+            raise UnavailableError(f"no pending change has a model of {size} bytes; submit the change first")
+
+    async def add_model(self, model: Buffer) -> None:
+        """Keep the model of a submitted Replacement in memory, for as long as its change is offered."""
+        manifest = await self._context.disk.run(partial(ModelManifest.from_model, model))
+        if not any(
+            item.replacement and item.replacement.sha256 == manifest.sha256
+            for item in self._attempts.values()
+        ):
+            raise UnavailableError(f"no pending change has the model with SHA-256 {manifest.sha256.hex()}")
+        self._components.disseminator.offered = ModelBuffer(manifest, model)
+
+    def _find_model(self, attempt: _Attempt) -> ModelManifest | None:
+        offered, replacement = self._components.disseminator.offered, attempt.replacement
+        is_offered = offered and replacement and offered.manifest.sha256 == replacement.sha256
+        return offered.manifest if offered and is_offered else None
+
+    def _lacks_model(self, attempt: _Attempt) -> bool:
+        return attempt.replacement is not None and self._find_model(attempt) is None
 
     def _is_decided(self, change: Change) -> bool:
         ledger = self._context.ledger
@@ -153,6 +187,8 @@ class Changes:
         is_uncommitted = ledger.roster.version == change.base_version and change != self._removal
         if attempt.offered_round <= ledger.round and is_uncommitted:
             await drain.cancel()
+        if self._find_model(attempt):
+            self._components.disseminator.offered = None
         attempt.refusal, attempt.is_running = refusal, False
         self._ended.notify()
 
@@ -167,7 +203,7 @@ class Changes:
                     attempt.waiting_for = self._explain_stall(
                         f"a coordinator with a quorum of {context.roster.quorum_size} peers"
                     )
-                else:
+                elif not self._lacks_model(attempt):
                     await self._offer_once(heartbeat, roster, attempt, drain)
             ballot = heartbeat and heartbeat.ballot
             await self._changed.wait_until(
@@ -233,8 +269,8 @@ class Changes:
             step = "close"
             if (latest := self._find_heartbeat()) and latest.is_closed:
                 step = "get its votes" if latest.proposal else "reach a majority of the new roster"
-                changes_membership = roster.bitmap != self._context.roster.bitmap
-                if changes_membership and latest.candidate and latest.ballot == attempt.accepted_ballot:
+                is_staged = attempt.replacement or roster.bitmap != self._context.roster.bitmap
+                if is_staged and latest.candidate and latest.ballot == attempt.accepted_ballot:
                     attempt.staged_rounds.add(latest.round)
             attempt.waiting_for = f"round {heartbeat.round} to {step}"
 
@@ -266,7 +302,11 @@ class Changes:
             return True
         if not is_probe:
             attempt.offered_round = max(earlier_round, heartbeat.round)
-        request = ProposeChange(heartbeat.round, attempt.signed, is_probe, earlier_round >= heartbeat.round)
+        model = self._find_model(attempt)
+        candidate = CandidateDelta(0, (context.peer_id,), None, None, model=model) if model else None
+        request = ProposeChange(
+            heartbeat.round, attempt.signed, is_probe, earlier_round >= heartbeat.round, candidate
+        )
         try:
             live_count, _ = await context.messenger.call(
                 heartbeat.coordinator, request, int, may_forward=True

@@ -9,6 +9,7 @@ from hubfleet.consensus.liveness import LivenessTracker
 from hubfleet.ledger.change import SignedChange
 from hubfleet.ledger.record import RoundNumber
 from hubfleet.ledger.roster import Roster
+from hubfleet.overlay.plan import CandidateDelta
 from hubfleet.transport.channel import Message
 
 
@@ -21,6 +22,8 @@ class ProposeChange(Message, frozen=True):
     """Return the number of live voters without accepting the change."""
     was_offered: bool = False
     """An earlier ballot of this round may have the change, so only the round's commit can show its outcome."""
+    candidate: CandidateDelta | None = None
+    """Set exactly if change has a Replacement."""
 
 
 class PendingRosterChange:

@@ -45,6 +45,8 @@ class CandidateDelta(msgspec.Struct, frozen=True, array_like=True):
     """Of delta. It is combined from the checksums that the owners of the updates measured."""
     inputs_digest: bytes = b""
     """Of the RoundInputs that a second peer has confirmed. A successor verifies a hub's copy with it."""
+    model: ModelManifest | None = None
+    """The whole model of a Replacement, in place of delta. The only one of hubs has it from the operator."""
 
     def __post_init__(self) -> None:
         if not 0 < len(set(self.hubs)) == len(self.hubs) or (self.delta is None) != (self.checksum is None):
@@ -56,7 +58,8 @@ class CandidateDelta(msgspec.Struct, frozen=True, array_like=True):
 
     @property
     def id(self) -> bytes:
-        return self.delta.sha256 if self.delta else b""
+        manifest = self.delta or self.model
+        return manifest.sha256 if manifest else b""
 
 
 class CandidateResult(msgspec.Struct, frozen=True, array_like=True):

@@ -7,9 +7,14 @@ from typing import Annotated
 import msgspec
 from aiohttp import web
 
-from hubfleet.api.routes.bodies import create_json_response, create_msgpack_response, read_msgpack_body
+from hubfleet.api.routes.bodies import (
+    STALL_TIMEOUT_SECONDS,
+    create_json_response,
+    create_msgpack_response,
+    read_msgpack_body,
+)
 from hubfleet.api.routes.parameters import MAX_ROUND_NUMBER, parse_integer, parse_wait_seconds, read_query
-from hubfleet.api.schema import BadRequestError, BodyTooLargeError
+from hubfleet.api.schema import BadRequestError, BodyTooLargeError, RequestTimeoutError
 from hubfleet.errors import UnavailableError
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.change import SignedChange
@@ -24,6 +29,7 @@ from hubfleet.views import MemberView, RosterView
 
 _MAX_CONCURRENT_CALLS = 64
 _RETRY_HEARTBEATS = 0.25
+_MIN_UPLOAD_BYTES_PER_SECOND = 1e5
 _renewal_decoder = msgspec.json.Decoder(
     Annotated[list[RenewCertificate], msgspec.Meta(max_length=MAX_BATCH_SIZE)]
 )
@@ -43,6 +49,7 @@ class MemberRoutes:
             web.get("/v1/members", self.get_members),
             web.get("/v1/ledger", self.get_ledger),
             web.post("/v1/changes", self.submit_change),
+            web.post("/v1/changes/model", self.add_model),
             web.post("/v1/certificates", self.relay_renewals),
             web.get("/v1/start", self.get_start_status, allow_head=False),
             web.post("/v1/start", self.bootstrap_fleet),
@@ -85,6 +92,16 @@ class MemberRoutes:
             await read_msgpack_body(request, SignedChange), timeout, skips_drain, is_repeated
         )
         return create_json_response(view, 200 if view.state == "committed" else 202)
+
+    async def add_model(self, request: web.Request) -> web.Response:
+        self._peer.changes.check_model_size(size := request.content_length)
+        try:
+            async with asyncio.timeout(STALL_TIMEOUT_SECONDS + (size or 0) / _MIN_UPLOAD_BYTES_PER_SECOND):
+                model = await request.content.read()
+        except (TimeoutError, ConnectionError, web.RequestPayloadError):
+            raise RequestTimeoutError(f"only {request.content.total_bytes} of {size} bytes arrived") from None
+        await self._peer.changes.add_model(model)
+        return web.Response(status=204)
 
     async def relay_renewals(self, request: web.Request) -> web.Response:
         try:
