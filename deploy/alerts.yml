@@ -57,9 +57,10 @@ groups:
       # A peer that is cut off does not see the rounds that its updates miss.
       - alert: HubfleetUpdateAging
         expr: >
-          hubfleet_held_update_staleness_rounds > hubfleet_max_staleness_rounds / 2
+          (hubfleet_held_update_staleness_rounds > hubfleet_max_staleness_rounds / 2
           or job:hubfleet_round:max - on (job) group_right hubfleet_round + hubfleet_held_update_staleness_rounds
-            > hubfleet_max_staleness_rounds / 2 and hubfleet_held_updates > 0 and hubfleet_has_quorum == 0
+            > hubfleet_max_staleness_rounds / 2 and hubfleet_held_updates > 0 and hubfleet_has_quorum == 0)
+          unless hubfleet_paused == 1
         for: 5m
         labels: {severity: warning, promise: P3}
         annotations:
@@ -96,6 +97,8 @@ groups:
         expr: >
           max by (job) (hubfleet_round_updates and on (job, instance)
             (hubfleet_round >= on (job) group_left job:hubfleet_round:max)) == 0
+          unless max by (job) (hubfleet_paused and on (job, instance)
+            (hubfleet_round >= on (job) group_left job:hubfleet_round:max)) == 1
         for: 10m
         labels: {severity: critical, promise: P5}
         annotations:

@@ -17,6 +17,10 @@ def sign_as_admin(purpose: str, data: bytes) -> bytes:
     return _compute_signature(b"admin", purpose, data)
 
 
+def sign_with_key(public_key: bytes, purpose: str, data: bytes) -> bytes:
+    return _compute_signature(b"key " + public_key, purpose, data)
+
+
 class SimulatedKeyring:
     """Implements hubfleet.transport.keyring.Keyring."""
 
@@ -35,3 +39,6 @@ class SimulatedKeyring:
 
     def verify_admin(self, purpose: str, data: bytes, signature: bytes) -> bool:
         return signature == sign_as_admin(purpose, data)
+
+    def verify_key(self, public_key: bytes, purpose: str, data: bytes, signature: bytes) -> bool:
+        return bool(public_key) and signature == sign_with_key(public_key, purpose, data)

@@ -3,6 +3,7 @@
 import bisect
 import random
 from collections.abc import Callable
+from contextlib import suppress
 
 import msgspec
 
@@ -154,9 +155,19 @@ class PeerContext:
         return member is not None and member.site == self.member.site
 
     def verify_change(self, change: SignedChange | None) -> None:
-        """Raise ValueError unless change is None or has the signature of this fleet's admin key."""
-        if change and not self.keyring.verify_admin(SIGNATURE_PURPOSE, change.data, change.signature):
-            raise ValueError("the roster change is not signed with this fleet's admin key")
+        """Raise ValueError unless change is None, or has the signature of this fleet's admin key or of its signer.
+
+        A signer can change only pins and config, and apply_changes refuses one that the roster does not list.
+        """
+        if change is None or self.keyring.verify_admin(SIGNATURE_PURPOSE, change.data, change.signature):
+            return
+        with suppress(ValueError):
+            decoded = change.decode()
+            if not decoded.needs_admin_key and self.keyring.verify_key(
+                decoded.signer, SIGNATURE_PURPOSE, change.data, change.signature
+            ):
+                return
+        raise ValueError("the roster change is not signed with this fleet's admin key")
 
     def decode_change(self, change: SignedChange) -> Change:
         """Raises ValueError if change is malformed, or lacks the signature of this fleet's admin key."""

@@ -72,6 +72,11 @@ class StatusView(msgspec.Struct, frozen=True):
     """This peer's round is of store version 1 or 2, and no reachable record shows it as the fleet's (rule S11)."""
     trainer_warning: str | None = None
     """How the statistics and tied tensors of this peer's trainer contradict those of the fleet."""
+    served_round: int | None = None
+    """The round of data/model.safetensors, once this process has written or verified it."""
+    pinned_round: int | None = None
+    """The pin of this peer's site."""
+    is_paused: bool = False
 
 
 class HubFrequency(msgspec.Struct, frozen=True):
@@ -115,6 +120,8 @@ class RoundView(msgspec.Struct, frozen=True):
     max_staleness: int | None = None
     is_recovered: bool = False
     """`hubfleet recover` adopted the round, so it has no voters."""
+    evaluated_round: int | None = None
+    """The parent, whose model the evaluation metrics describe: trainers evaluate what they receive."""
     is_replaced: bool = False
     """`hubfleet model set` chose the model: that of source_round, or else a file."""
     source_round: int | None = None

@@ -31,7 +31,7 @@ def test_saved_round_is_served_while_the_disk_of_its_first_replica_hangs():
 def test_model_is_read_while_the_disks_of_all_replicas_but_the_last_hang():
     with run_fleet(*[1] * 11, round_count=12) as simulation:
         via = simulation.list_other_hosts(simulation.list_round_replicas(1))[0]
-        for peer_id in via.peer.components.history._select_live_replicas(1)[:-1]:
+        for peer_id in via.peer.components.history.select_live_replicas(1)[:-1]:
             hang_disk(simulation.hosts[peer_id])
         start_time = simulation.now
 

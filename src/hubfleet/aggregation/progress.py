@@ -79,7 +79,7 @@ class StallMonitor:
         if is_outage and self._stalled_seconds and self._may_restart_timeout:  # The replica must dial again.
             self._stalled_seconds, self._may_restart_timeout = 0.0, False
         is_collecting = current_plan.plan and plan_age < MAX_PLAN_AGE_HEARTBEATS * context.heartbeat_interval
-        if is_collecting and ledger.round > self._progress_round:
+        if is_collecting and ledger.round > self._progress_round and not ledger.roster.is_paused:
             self._stalled_seconds += context.heartbeat_interval
         if self._stalled_seconds > STALL_TIMEOUT_FACTOR * context.settings.failure_timeout:
             raise TimeoutError(f"the holder has made no progress for {self._stalled_seconds:.0f} s")

@@ -72,7 +72,9 @@ class Upload:
         manifest = await transfers.build_sent_manifest(self._vector, may_quantize=True)
         first_round: int | None = None
         while True:
-            await current_plan.changed.wait_until(lambda: current_plan.plan)
+            await current_plan.changed.wait_until(
+                lambda: current_plan.plan and not self._context.roster.is_paused
+            )
             start_time = get_time()
             try:
                 plan = await run_until_first(

@@ -137,6 +137,7 @@ class PeerMetrics(Collector):
             ("held_update_staleness_rounds", "Rounds missed by the oldest update on this disk.", staleness),
             ("max_staleness_rounds", "The setting max_staleness.", roster.settings.max_staleness),
             ("roster_version", "The number of committed roster changes.", roster.version),
+            ("paused", "1 after `hubfleet pause`.", roster.is_paused),
             ("free_disk_bytes", "Free space for the data directory.", space.free_bytes),
             ("disk_low", "1 if free space is below the reserve.", space.state.is_low),
             ("disk_full", "1 if the disk takes no further archive copy.", space.is_full),

@@ -13,6 +13,8 @@ MAX_WAIT_SECONDS = 60.0
 """The longest long poll of GET /v1/status."""
 RECORD_HASH_HEADER = "Hubfleet-Record-Hash"
 """Of a model's response. An update names the value as base_record_hash."""
+CONFIG_HEADER = "Hubfleet-Config"
+"""Of a model's response: the config for that base round, as JSON."""
 
 
 class Status(StatusView, frozen=True, kw_only=True):

@@ -68,6 +68,8 @@ class Archive:
         self.confirmed_rounds: dict[int, None] = {}
         """Rounds that all replicas have confirmed to this peer, and that no record counts as archived yet."""
         self.confirmed_changed = Signal()
+        self.is_awaited: Callable[[int], bool] = lambda round_number: False
+        """Whether the stable path still needs this peer's copy of a pinned round."""
         self.space = ArchiveSpace(context, store, placement, vector_size, get_symbol_share)
         self.pruner = Pruner(context, links, store, disseminator, self.space, get_space_error_count)
         self._context = context
@@ -290,6 +292,7 @@ class Archive:
             and not self._context.is_suspended
             and round_number not in self._store.archived_rounds
             and round_number < self._store.get_published_round()
+            and not self.is_awaited(round_number)
             and not self._disseminator.server.is_being_served(round_number)
             and not self._are_symbols_pending(round_number)
         )

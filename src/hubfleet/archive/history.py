@@ -192,14 +192,14 @@ class History:
         buffer = ModelBuffer(manifest)
         failed_replicas: set[int] = set()  # Reset whenever a chunk arrives.
         while not buffer.is_complete:
-            replica = await self._find_model_replica(commit.round, buffer, hints, failed_replicas)
+            replica = await self.find_model_replica(commit.round, buffer, hints, failed_replicas)
             chunks = buffer.chunks
             with contextlib.suppress(OSError):
                 await self._copy_chunks(commit.round, buffer, replica, is_repair)
             failed_replicas = {replica} if buffer.chunks != chunks else {replica, *failed_replicas}
         return buffer.data
 
-    async def _find_model_replica(
+    async def find_model_replica(
         self, round_number: int, buffer: ModelBuffer, hints: Sequence[int], excluded: set[int]
     ) -> int:
         """Return a replica of the next chunk, a fast one if possible. Raises PrunedError or UnavailableError.
@@ -216,7 +216,7 @@ class History:
             return peer_id
 
         is_slow = context.roster.is_slow_source
-        likely = [*hints, *self._select_live_replicas(round_number)]
+        likely = [*hints, *self.select_live_replicas(round_number)]
         hints = sorted((peer_id for peer_id in likely if peer_id != context.peer_id), key=is_slow)
         if replicas := await self._search_replicas(round_number, hints, ask_for_byte, 1):
             return min(replicas, key=is_slow)
@@ -303,7 +303,7 @@ class History:
                 store.mark_verified(round_number, start_time)
             return commit if not needs_model or store.has_model(round_number, sha256) else None
 
-    def _select_live_replicas(self, round_number: int) -> list[int]:
+    def select_live_replicas(self, round_number: int) -> list[int]:
         live_peers = self._context.ledger.record.live_peers
         return self._placement.select_replicas(round_number, lambda peer_id: has_bit(live_peers, peer_id))
 
@@ -314,7 +314,7 @@ class History:
         seen: set[int] = set()
         for peer_id in chain(
             hints,
-            self._select_live_replicas(round_number),
+            self.select_live_replicas(round_number),
             (item for item in placement.iterate_former_replicas(round_number) if has_bit(live_peers, item)),
             [self._context.peer_id, *self._links.get_peer_ids()],
             (peer_id for peer_id in placement.iterate_peers(round_number) if has_bit(live_peers, peer_id)),

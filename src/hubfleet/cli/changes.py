@@ -17,6 +17,7 @@ from hubfleet.membership.member_drain import DRAIN_STEP
 from hubfleet.provisioning.admin import AdminDirectory
 from hubfleet.provisioning.admin_record import AdminRecord, update_record
 from hubfleet.provisioning.peer_directory import PeerDirectory
+from hubfleet.provisioning.signing_key import SigningKey
 
 DEFAULT_TIMEOUT_SECONDS = 600.0
 SURVEY_TIMEOUT_SECONDS = 900.0
@@ -57,8 +58,10 @@ def open_admin_directory(path: Path, peer_directory: Path) -> AdminDirectory:
     return admin
 
 
-def save_observation(admin: AdminDirectory, observed: AdminRecord) -> None:
+def save_observation(admin: AdminDirectory | SigningKey, observed: AdminRecord) -> None:
     """A failure is only a warning, since the admin directory may be read-only."""
+    if isinstance(admin, SigningKey):
+        return
     try:
         update_record(admin.path, observed)
     except (OSError, ConfigurationError) as error:
@@ -67,7 +70,7 @@ def save_observation(admin: AdminDirectory, observed: AdminRecord) -> None:
 
 def commit_change(
     client: AdminClient,
-    admin: AdminDirectory,
+    admin: AdminDirectory | SigningKey,
     ledger: Ledger,
     *,
     timeout: float = DEFAULT_TIMEOUT_SECONDS,
@@ -81,6 +84,8 @@ def commit_change(
     """
     if math.isnan(timeout) or timeout <= 0:
         raise ConfigurationError(f"--timeout must be greater than 0, not {timeout:g}")
+    if isinstance(admin, SigningKey):
+        fields["signer"] = admin.public_key
     try:
         signed = sign_change(ledger.roster, ledger.round, admin.sign, **fields)
     except ValueError as error:

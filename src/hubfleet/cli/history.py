@@ -1,7 +1,9 @@
 """Commands that read the committed history through a peer: rounds, updates and export."""
 
 import hashlib
+import itertools
 import os
+import time
 from collections.abc import Iterator
 from contextlib import suppress
 from enum import StrEnum
@@ -36,6 +38,7 @@ from hubfleet.runtime.text import format_list
 from hubfleet.views import IncludedUpdate, RoundView
 
 DEFAULT_ROUND_COUNT = 20
+FOLLOW_RETRY_SECONDS = 0.5
 ROUND_ATTRIBUTE = "user.hubfleet.round"
 """The extended attribute by which a later export finds the round that an exported file has."""
 
@@ -76,22 +79,55 @@ def list_rounds(
     peer_directory: PeerDirectoryOption = Path(),
     first_round: FirstRoundOption = None,
     last_round: LastRoundOption = None,
+    follows: Annotated[
+        bool, typer.Option("--follow", help="Wait for further rounds, up to --last-round.")
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
-    """List committed rounds with their hubs and metrics."""
+    """List committed rounds with their hubs and metrics. Evaluation metrics describe the parent round's model."""
     client = ProbingClient.from_peer_directory(peer_directory)
     missing_rounds: list[int] = []
-    views = _fetch_rounds(client, first_round, last_round, missing_rounds)
+    views = (_follow_rounds if follows else _fetch_rounds)(client, first_round, last_round, missing_rounds)
     if as_json:
         for view in views:
             print_json(view)
     else:
-        _print_round_table(views)
+        _print_round_table(views, follows)
     _check_listing_complete(missing_rounds)
 
 
-def _print_round_table(views: Iterator[RoundView]) -> None:
-    rows = [
+def _follow_rounds(
+    client: Client, first_round: int | None, last_round: int | None, missing_rounds: list[int]
+) -> Iterator[RoundView]:
+    """Like _fetch_rounds, and also wait for each later round, across restarts of the peer."""
+    if first_round is None:
+        first_round = max(0, (client.get_status().round or 0) - DEFAULT_ROUND_COUNT + 1)
+    while last_round is None or first_round <= last_round:
+        status = client.wait_for_round(first_round)
+        first_round = max(first_round, status.oldest_round)
+        try:
+            yield client.get_round(first_round)
+        except (ApiConnectionError, NotFoundError):
+            time.sleep(FOLLOW_RETRY_SECONDS)
+            continue
+        except (PrunedError, UnavailableError) as error:
+            print_diagnostic(f"note: skipping round {first_round}: {escape_text(str(error))}")
+            missing_rounds.append(first_round)
+        first_round += 1
+
+
+def _print_round_table(views: Iterator[RoundView], follows: bool) -> None:
+    header = (
+        "ROUND",
+        "MODEL",
+        "UPDATES",
+        "CAPPED",
+        "CLIPPED",
+        "REJECTED",
+        "HUBS",
+        "METRICS (evaluation is of ROUND - 1)",
+    )
+    rows = (
         (
             view.round,
             view.model_hash[:12],
@@ -103,8 +139,12 @@ def _print_round_table(views: Iterator[RoundView]) -> None:
             format_metrics(view.metrics) or None,
         )
         for view in views
-    ]
-    print_table([("ROUND", "MODEL", "UPDATES", "CAPPED", "CLIPPED", "REJECTED", "HUBS", "METRICS"), *rows])
+    )
+    if follows:
+        for row in itertools.chain([header], rows):
+            print(*(str("-" if cell is None else cell).ljust(12) for cell in row), flush=True)
+    else:
+        print_table([header, *rows])
 
 
 def list_updates(

@@ -25,6 +25,8 @@ def show_status(peer_directory: PeerDirectoryOption = Path(), as_json: JsonOptio
             ("voter", "yes" if health.is_voter else "no"),
             ("round", health.round),
             ("model hash", health.model_hash),
+            ("served round", health.served_round),
+            ("pinned round", health.pinned_round),
             ("coordinator", health.coordinator),
             ("hubs", " ".join(health.hubs) or None),
             ("roles", " ".join(health.roles) or None),

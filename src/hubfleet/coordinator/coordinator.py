@@ -234,6 +234,8 @@ class Coordinator:
     async def on_submit(self, request: Submit) -> list[UpdateKey]:
         context, vector_store, manifest = self._context, self._components.vector_store, request.manifest
         self.round.check_collecting(request.plan_id)
+        if self._ledger.roster.is_paused:
+            raise RefusedError("the fleet is paused")
         if not manifest.norms or not vector_store.calculator.is_well_formed(manifest.checksum):
             raise RefusedError("the batch has no norms or no valid checksum")
         if not vector_store.chunk_layout.is_valid_shard_map(request.shard_map):

@@ -62,6 +62,13 @@ class AdvertExchange:
             channel.peer_id: models[key] for channel, models in self._neighbours.items() if key in models
         }
 
+    def list_round_sources(self, round_number: int) -> list[int]:
+        """Return the neighbours that offer a chunk of any model of round_number."""
+        neighbours = self._neighbours.items()
+        return [
+            channel.peer_id for channel, keys in neighbours if any(key[0] == round_number for key in keys)
+        ]
+
     def list_site_downloads(self) -> set[int]:
         """Return the rounds of which a neighbour in this site has a part of a model or delta."""
         return {

@@ -1,8 +1,11 @@
 """Serves and advertises the models on disk, and the deltas and partial downloads in memory."""
 
+from functools import partial
+
 from hubfleet.context import PeerContext
 from hubfleet.dissemination.adverts import AdvertExchange, ModelKey
 from hubfleet.dissemination.download import MAX_CHUNK_SECONDS
+from hubfleet.dissemination.latest_model import LATEST_MODEL_PATH
 from hubfleet.dissemination.model_buffer import ModelBuffer, ReadModel
 from hubfleet.ledger.bitmap import encode_bitmap
 from hubfleet.runtime.buffers import Buffer
@@ -19,10 +22,14 @@ PARTIAL_ADVERT_DELAY = 0.02
 class ChunkServer:
     def __init__(self, context: PeerContext, adverts: AdvertExchange, store: RoundStore) -> None:
         self.buffers: dict[ModelKey, ModelBuffer] = {}
+        self.pinned_buffers: dict[ModelKey, ModelBuffer] = {}
+        """The pinned model during its download."""
+        self.pinned_key: ModelKey | None = None
+        """The pinned model once the stable path has it. The store need not."""
         self.held_round = -1
         self.catch_up_served_bytes = 0
         self._context = context
-        self._adverts = adverts
+        self.adverts = adverts
         self._store = store
         self._shard: tuple[int, int, Buffer] | None = None
         self._advert_timer = Debouncer(self.advertise)
@@ -74,23 +81,26 @@ class ChunkServer:
         latest_round = self._context.ledger.round
         rounds = {self.held_round, *range(latest_round + 1 - ADVERTISED_ROUND_COUNT, latest_round + 2)}
         rounds.update(number for number in list(self._served_times) if self.is_being_served(number))
+        rounds.update(self._context.roster.pins.values())
         models: dict[ModelKey, bytes | None] = {
             key: None if buffer.is_complete else encode_bitmap(buffer.chunks)
-            for key, buffer in self.buffers.items()
+            for key, buffer in (self.buffers | self.pinned_buffers).items()
             if buffer.chunks
         }
+        if self.pinned_key:
+            models[self.pinned_key] = None
         for round_number in sorted(rounds):
             for sha256 in self._store.list_models(round_number):
                 models[round_number, sha256] = None
-        self._adverts.publish(models)
+        self.adverts.publish(models)
 
     def correct_adverts(self) -> None:
         """Tell every neighbour at once what is no longer offered."""
         self.advertise()
-        self._adverts.repeat_advert()
+        self.adverts.repeat_advert()
 
     def _read_memory(self, request: ReadModel) -> Buffer | None:
-        buffer = self.buffers.get((request.round, request.sha256))
+        buffer = (self.buffers | self.pinned_buffers).get((request.round, request.sha256))
         if buffer and (data := buffer.read(request)) is not None:
             return data
         if request.is_delta and self._shard and self._shard[0] == request.round:
@@ -100,8 +110,12 @@ class ChunkServer:
         return None
 
     async def _serve_chunks(self, sender: int, request: ReadModel, payload: Buffer) -> Reply:
-        if (data := self._read_memory(request)) is None:
-            if not self._store.has_model(request.round, request.sha256):
+        data, key = self._read_memory(request), (request.round, request.sha256)
+        if data is None and key == self.pinned_key and not self._store.has_model(*key):
+            read = partial(self._context.disk.read, LATEST_MODEL_PATH, request.offset, request.size)
+            data = await self._context.disk.run(read)
+        if data is None:
+            if not self._store.has_model(*key):
                 self.correct_adverts()
                 raise RefusedError(f"these chunks of round {request.round} are not here")
             self._store.check_responsive()

@@ -1,7 +1,7 @@
 """An operator's change of the roster, and the roster that results from it. No I/O."""
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Annotated, Any, TypeAlias
 
 import msgspec
@@ -89,7 +89,7 @@ class SignedChange(msgspec.Struct, frozen=True, array_like=True):
     data: Annotated[bytes, msgspec.Meta(max_length=MAX_CHANGE_BYTES)]
     """A Change as MessagePack."""
     signature: bytes
-    """The admin key's signature of data, for SIGNATURE_PURPOSE."""
+    """The signature of data for SIGNATURE_PURPOSE, by Change.signer or the admin key."""
 
     def decode(self) -> Change:
         """Raises ValueError if data is malformed."""
@@ -100,6 +100,12 @@ class CommittedChange(msgspec.Struct, frozen=True, array_like=True):
     round: _Count
     """The round whose record holds the change. The new roster decides the rounds after it."""
     signed: SignedChange
+
+
+def merge_pins(pins: dict[str, int], changed: Mapping[str, int | None]) -> dict[str, int]:
+    """Return Roster.pins after a Change with the pins changed."""
+    merged = changed if ALL_SITES in changed else {**pins, **changed}
+    return {site: number for site, number in sorted(merged.items()) if number is not None}
 
 
 def count_valid_rounds(settings: Settings) -> int:
@@ -243,15 +249,12 @@ class _Draft:
     def _apply_controls(self, change: Change, round_number: int) -> None:
         if change.signer and change.signer not in self._signing_keys.values():
             raise ValueError("the signing key is revoked, or was never issued for this fleet")
-        if change.signer and change.needs_admin_key:
-            raise ValueError("a signing key can change only pins and config")
         for number in change.pins.values():
             if number is not None and number >= round_number:
                 raise ValueError(f"round {number} is not committed: the latest is {round_number - 1}")
             if number is not None and number < self._pruned_round_count:
                 raise ValueError(f"round {number} was pruned")
-        pins = change.pins if ALL_SITES in change.pins else self._pins | change.pins
-        self._pins = {site: number for site, number in pins.items() if number is not None}
+        self._pins = merge_pins(self._pins, change.pins)
         self._config = self._config if change.config is None else change.config
         self._is_paused = self._is_paused if change.is_paused is None else change.is_paused
         self._signing_keys = self._signing_keys if change.signing_keys is None else change.signing_keys
@@ -272,7 +275,7 @@ class _Draft:
             timeline=self._timeline,
             kept_record_count=self._kept_record_count,
             extended_rounds=self._extended_rounds,
-            pins=dict(sorted(self._pins.items())),
+            pins=self._pins,
             config=self._config,
             is_paused=self._is_paused,
             signing_keys=self._signing_keys,

@@ -16,7 +16,7 @@ from hubfleet.ledger.epoch import FIRST_EPOCH, Epoch
 from hubfleet.ledger.genesis import Checkpoint, Genesis
 from hubfleet.ledger.record import Adjustment, Batch, Commit, EncodedRecord, ModelManifest, Record, Rejection
 from hubfleet.ledger.replacement import ModelFormat, Replacement
-from hubfleet.ledger.roster import Roster
+from hubfleet.ledger.roster import ALL_SITES, Config, Roster
 from hubfleet.ledger.settled import SettledKeys
 from hubfleet.ledger.size_history import SizeHistory
 from hubfleet.ledger.snapshot import Snapshot, StoredCommit
@@ -150,6 +150,14 @@ class Ledger:
         if replacement := self.find_replacement(last_round):
             return replacement.format
         return ModelFormat(genesis.model_header, genesis.statistics, genesis.ties)
+
+    def find_config(self, base_round: int, site: str) -> Config:
+        """Return the values of site as they were after base_round."""
+        version, config = self.roster.get_version(base_round + 1), self.roster.config
+        if any(entry.signed.decode().config is not None for entry in self.changes[version:]):
+            earlier = (entry.signed.decode().config for entry in reversed(self.changes[:version]))
+            config = next((item for item in earlier if item is not None), {})
+        return config.get(ALL_SITES, {}) | config.get(site, {})
 
     def find_record_hash(self, round_number: int) -> bytes | None:
         """Return the hash of round_number on this branch, or None if it is later or precedes the ancestry."""

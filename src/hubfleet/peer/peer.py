@@ -14,16 +14,17 @@ from hubfleet.aggregation.vector_store import VectorKind
 from hubfleet.components import PeerComponents
 from hubfleet.context import PeerContext
 from hubfleet.coordinator.round_driver import RoundDriver
-from hubfleet.dissemination.latest_model import publish_latest_model
 from hubfleet.errors import InvalidUpdateError, NotFoundError, UnavailableError
 from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Commit, compute_weight, get_adjustment, parse_update_key
+from hubfleet.ledger.roster import Config
 from hubfleet.membership.bootstrap import Bootstrap
 from hubfleet.membership.changes import Changes
 from hubfleet.model.layout import Layout
 from hubfleet.peer.kind_check import KindCheck
+from hubfleet.peer.publisher import ModelPublisher
 from hubfleet.peer.startup import open_store
 from hubfleet.recovery.branch_comparison import BranchComparison
 from hubfleet.recovery.copies import RecoveryCopies
@@ -102,6 +103,8 @@ class Peer:
             context.ledger_changed,
             self._recovery_copies.changed,
         )
+        self._publisher = ModelPublisher(components, self._get_published, self._changed)
+        components.archive.is_awaited = self._publisher.is_awaited
         components.voter.is_contributing = self._is_contributing
         components.batch_barrier.is_contributing = self._is_contributing_to
 
@@ -136,11 +139,9 @@ class Peer:
             components.expiry_log,
             self._recovery_copies,
             components.pending_keys,
+            self._publisher,
         ):
             context.tasks.spawn(component.run())
-        context.tasks.spawn(
-            publish_latest_model(context, components.disseminator, self._get_published, self._changed)
-        )
         self._is_started = True
         self._changed.notify()
         catch_up = components.catch_up
@@ -261,6 +262,9 @@ class Peer:
             seconds_until_disk_full=forecast.seconds,
             is_store_unclaimed=components.state.is_unused,
             is_fleet_unfounded=self._is_started and components.catch_up.is_unfounded,
+            served_round=self._publisher.published.round if self._publisher.published else None,
+            pinned_round=self._publisher.pinned_round,
+            is_paused=context.roster.is_paused,
         )
 
     def get_overlay(self) -> OverlayView:
@@ -336,6 +340,7 @@ class Peer:
             peer_count=roster.get_electorate(body.round).bit_count(),
             max_staleness=roster.get_max_staleness(body.round),
             is_recovered=is_recovered(commit, self._context.ledger),
+            evaluated_round=body.round - 1 if body.round else None,
             is_replaced=replacement is not None,
             source_round=replacement.source_round if replacement else None,
         )
@@ -347,6 +352,15 @@ class Peer:
     async def get_model(self, round_number: int) -> Buffer:
         """Return the verified safetensors file. Raises NotFoundError or UnavailableError."""
         return await self.components.history.fetch_model(await self._fetch_commit(round_number))
+
+    def get_config(self, base_round: int) -> Config:
+        """Return what the trainers of this site read with base_round. Raises UnavailableError."""
+        ledger, held = self._context.ledger, self.components.disseminator.held
+        if base_round > ledger.round and not (
+            held and held.record.body.roster_digest == ledger.roster.digest
+        ):
+            raise UnavailableError(f"this peer has not fetched the roster of round {base_round} yet")
+        return ledger.find_config(base_round, self._context.member.site)
 
     def find_record_hash(self, round_number: int) -> bytes | None:
         return self._context.ledger.find_record_hash(round_number)
@@ -517,15 +531,16 @@ class Peer:
     async def wait_for_training(self, after_round: int) -> int:
         """Return the base round to train on: above after_round, once no own update is unsettled."""
         while True:
-            await self._changed.wait_until(lambda: not self.components.replicator.list_own())
+            await self._changed.wait_until(
+                lambda: not (self.components.replicator.list_own() or self._context.roster.is_paused)
+            )
             # The ledger settles an update before that round is held. After an update that was one round late,
             # training on the held round would make every later update late too. A site that is later still
             # is limited by its uplink, which should not idle during the download.
             is_one_round_late = self._context.ledger.round == after_round + 2
             base_round = await self.wait_for_round(after_round + (2 if is_one_round_late else 1))
-            if not self.components.replicator.list_own() and self._context.ledger.settled.is_open(
-                (self._context.peer_id, base_round)
-            ):
+            is_blocked = self.components.replicator.list_own() or self._context.roster.is_paused
+            if not is_blocked and self._context.ledger.settled.is_open((self._context.peer_id, base_round)):
                 return base_round
             await self._changed.wait()
 

@@ -16,6 +16,8 @@ class FitContext:
     """The committed round that the weights are from."""
     peer: str
     site: str
+    config: Mapping[str, bool | int | float | str] = field(default_factory=dict, hash=False)
+    """The values of `hubfleet config set` as of base_round, with the overrides of site."""
 
 
 @dataclass(frozen=True)

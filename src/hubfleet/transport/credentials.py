@@ -40,13 +40,10 @@ class Credentials:
         return self.certificate.public_bytes(serialization.Encoding.PEM)
 
     def encode_key(self) -> bytes:
-        return self.key.private_bytes(
-            serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
-        )
+        return encode_key(self.key)
 
     def sign(self, purpose: str, data: bytes) -> bytes:
-        scalars = decode_dss_signature(self.key.sign(encode_signed_data(purpose, data), _ECDSA))
-        return b"".join(scalar.to_bytes(_SCALAR_BYTES) for scalar in scalars)
+        return sign_data(self.key, purpose, data)
 
 
 class CertificateKeyring:
@@ -68,6 +65,10 @@ class CertificateKeyring:
     def verify_admin(self, purpose: str, data: bytes, signature: bytes) -> bool:
         return _verify_signature(self.authority.public_key(), purpose, data, signature)
 
+    def verify_key(self, public_key: bytes, purpose: str, data: bytes, signature: bytes) -> bool:
+        key = ec.EllipticCurvePublicKey.from_encoded_point(ec.SECP256R1(), public_key)
+        return _verify_signature(key, purpose, data, signature)
+
     def _verify_certificate(self, der: bytes) -> tuple[Identity, object] | None:
         """Return the holder and the public key, or None unless the CA issued der to a peer."""
         try:
@@ -76,6 +77,17 @@ class CertificateKeyring:
             return get_identity(certificate), certificate.public_key()
         except (ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm, x509.InvalidVersion):
             return None
+
+
+def encode_key(key: ec.EllipticCurvePrivateKey) -> bytes:
+    return key.private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )
+
+
+def sign_data(key: ec.EllipticCurvePrivateKey, purpose: str, data: bytes) -> bytes:
+    scalars = decode_dss_signature(key.sign(encode_signed_data(purpose, data), _ECDSA))
+    return b"".join(scalar.to_bytes(_SCALAR_BYTES) for scalar in scalars)
 
 
 def _verify_signature(public_key: object, purpose: str, data: bytes, signature: bytes) -> bool:

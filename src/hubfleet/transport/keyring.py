@@ -45,6 +45,9 @@ class Keyring(Protocol):
     def verify_admin(self, purpose: str, data: bytes, signature: bytes) -> bool:
         """Return whether this fleet's admin key signed data."""
 
+    def verify_key(self, public_key: bytes, purpose: str, data: bytes, signature: bytes) -> bool:
+        """Return whether the signing key with public_key signed data. Raises ValueError for an invalid key."""
+
 
 def encode_signed_data(purpose: str, data: bytes) -> bytes:
     """The prefix separates these bytes from a certificate or a TLS handshake, which the same keys sign."""

@@ -9,7 +9,7 @@ import os
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Self, TypeVar
 from urllib.parse import quote, urlencode
@@ -20,6 +20,7 @@ from hubfleet.api.client.base_hashes import BaseHashes
 from hubfleet.api.formats import FORMATS, check_formats
 from hubfleet.api.monitoring.views import Health
 from hubfleet.api.schema import (
+    CONFIG_HEADER,
     RECORD_HASH_HEADER,
     Acknowledgement,
     ErrorBody,
@@ -36,6 +37,7 @@ from hubfleet.errors import (
     PrunedError,
     UnavailableError,
 )
+from hubfleet.ledger.roster import Config
 from hubfleet.model.files import decode_file, encode_parts
 from hubfleet.model.header import Array
 from hubfleet.model.recycling import BufferRecycler
@@ -63,6 +65,8 @@ class Model:
     round: int
     model_hash: str
     weights: dict[str, Array]
+    config: Config = field(default_factory=dict)
+    """The values of `hubfleet config set` as of round, with the overrides of the peer's site."""
 
 
 class Client:
@@ -104,19 +108,19 @@ class Client:
             status = self._wait_for_round(min_round, deadline, timeout, is_continuation)
             assert status.round is not None and status.model_hash is not None
             try:
-                model_file = self._download_model(status.round, status.model_hash, deadline)
+                model_file, config = self._download_model(status.round, status.model_hash, deadline)
             except (NotFoundError, PrunedError) as error:
                 # The peer has restarted since the status, or is catching up from a pruned round.
                 raise UnavailableError(str(error)) from None
             self._returned_round = status.round
-            return Model(status.round, status.model_hash, decode_file(model_file))
+            return Model(status.round, status.model_hash, decode_file(model_file), config)
 
         try:
             return _retry_until(deadline, fetch_latest_model)
         except UnavailableError as error:
             raise TimeoutError(f"the model did not arrive within {timeout} s: {error}") from None
 
-    def _download_model(self, round_number: int, model_hash: str, deadline: float) -> Buffer:
+    def _download_model(self, round_number: int, model_hash: str, deadline: float) -> tuple[Buffer, Config]:
         """The peer verifies what it sends. SHA-256 costs several copies, so only a remote peer's is checked."""
         target = f"/v1/rounds/{round_number}/model"
         with self._open_response("GET", target, deadline=deadline) as (response, is_local):
@@ -125,7 +129,7 @@ class Client:
                 raise ConnectionError("the model is truncated")
         if not is_local:
             _verify_model(model_file, round_number, model_hash)
-        return model_file
+        return model_file, json.loads(response.getheader(CONFIG_HEADER, "{}"))
 
     def wait_for_round(self, min_round: int, timeout: float | None = None) -> Status:
         """Return the status once its round is at least min_round, also across restarts of the peer.

@@ -140,7 +140,7 @@ class Observation:
         ledger, idle = self.ledger, set[int]()
         rejected = self.live_peers.intersection(list_bits(self.rejected_peers))
         # A round without updates is reported by itself, and says nothing about single peers.
-        if ledger.record.updates:
+        if ledger.record.updates and not ledger.roster.is_paused:
             idle = self.live_peers - rejected - self.contributors
             idle -= {update.peer for update in ledger.record.updates}
             for base_round in range(ledger.round - RECENT_UPDATE_ROUND_COUNT, ledger.round):
@@ -255,6 +255,8 @@ def _describe_progress(observation: Observation) -> tuple[Phase, str]:
                 f"the archive is full, so {name} waits for `hubfleet prune` or more disk space",
             )
         return "roll_call", f"{name} is checking which peers are live"
+    if roster.is_paused:
+        return "paused", f"the fleet is paused, so {name} includes no update"
     updates = f"updates from {format_count(len(observation.contributors), 'peer')}"
     if fleet_status.is_closed:
         return "combining", f"{name} is combining {updates}"
@@ -367,6 +369,7 @@ def _list_fleet_problems(observation: Observation) -> list[str]:
             problems.append(f"{label}: {format_list(names)}")
     problems += observation.describe_groups(observation.peers_by_update_problem)
     body = observation.ledger.record.body
-    if body.round > 0 and not body.batches and not body.change:  # A change does not wait for updates.
+    # A change does not wait for updates.
+    if body.round > 0 and not (body.batches or body.change or roster.is_paused):
         problems.append(f"round {body.round:,} included no update")
     return problems

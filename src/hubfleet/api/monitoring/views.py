@@ -19,6 +19,7 @@ Phase: TypeAlias = Literal[
     "no_coordinator",
     "polling",
     "roll_call",
+    "paused",
     "waiting_for_period",
     "waiting_for_updates",
     "combining",

@@ -1,0 +1,134 @@
+"""Keeps the stable path at the pinned round of this peer's site, or else at the latest round. No vote waits for it."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from functools import partial
+
+from hubfleet.archive.pinned_download import PinnedDownload
+from hubfleet.components import PeerComponents
+from hubfleet.dissemination.latest_model import (
+    LATEST_MODEL_PATH,
+    ModelDescription,
+    read_description,
+    write_files,
+)
+from hubfleet.errors import PrunedError, UnavailableError
+from hubfleet.ledger.record import Commit
+from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.tasks import Signal, run_until_first
+
+logger = logging.getLogger(__name__)
+
+
+class ModelPublisher:
+    def __init__(
+        self, components: PeerComponents, get_commit: Callable[[], Commit | None], changed: Signal
+    ) -> None:
+        """get_commit returns the latest round, or None while the store may be behind one published before.
+
+        changed fires when that or the ledger may differ.
+        """
+        self.published: ModelDescription | None = None
+        self._components = components
+        self._context = components.context
+        self._server = components.disseminator.server
+        self._get_commit = get_commit
+        self._changed = changed
+        self._saved_pin: int | None = None
+
+    @property
+    def pinned_round(self) -> int | None:
+        return self._context.roster.find_pinned_round(self._context.member.site)
+
+    def is_awaited(self, round_number: int) -> bool:
+        """Return whether round_number is pinned, and not published yet."""
+        return round_number == self.pinned_round != (self.published and self.published.round)
+
+    def _get_inputs(self) -> tuple[Commit, int | None] | None:
+        """A round that is ahead of the ledger may follow a pin that this peer does not know."""
+        commit = self._get_commit()
+        return (commit, self.pinned_round) if commit and commit.round <= self._context.ledger.round else None
+
+    async def run(self) -> None:
+        context, handled, has_failed = self._context, None, False
+        while True:
+            if (inputs := self._get_inputs()) is None or inputs == handled:
+                await self._changed.wait()
+                continue
+            commit, pinned_round = inputs
+            try:
+                if pinned_round != self._saved_pin:  # Otherwise a restart could undo the pin.
+                    await self._components.state.save()
+                    self._saved_pin = pinned_round
+                    continue
+                await (
+                    self._publish_latest(commit) if pinned_round is None else self._publish_pin(pinned_round)
+                )
+                handled, has_failed = inputs if pinned_round == self.pinned_round else None, False
+                context.write_failures.record_success(LATEST_MODEL_PATH)
+            except (OSError, PrunedError, UnavailableError) as error:
+                if not has_failed:
+                    logger.warning("cannot publish %s: %s", LATEST_MODEL_PATH, error)
+                has_failed = True
+                if isinstance(error, OSError):
+                    context.write_failures.record_failure(LATEST_MODEL_PATH, error)
+                await asyncio.sleep(context.heartbeat_interval)
+
+    async def _verify_files(self) -> None:
+        self.published = await self._context.disk.run(partial(read_description, self._context.disk))
+
+    def _has_model(self, commit: Commit) -> bool:
+        return self.published is not None and self.published.model_hash == _describe(commit).model_hash
+
+    async def _publish_latest(self, commit: Commit) -> None:
+        self._server.pinned_key, self._server.pinned_buffers, model = None, {}, None
+        if self._has_model(commit):
+            await self._verify_files()
+        if not self._has_model(commit):
+            model = await self._components.disseminator.read_model(commit.round, commit.record.body.model)
+            if model is None:
+                raise FileNotFoundError(f"the model of round {commit.round} is missing or damaged")
+        await self._write_files(commit, model)
+
+    async def _publish_pin(self, round_number: int) -> None:
+        """Until the pinned model is complete, the path keeps its file, or has none."""
+        await self._verify_files()
+        published, record_hash = self.published, self._context.ledger.find_record_hash(round_number)
+        is_published = published is not None and published.round == round_number
+        if not is_published or (published and record_hash and record_hash.hex() != published.record_hash):
+            self._server.pinned_key = None
+            fetched = await run_until_first(
+                self._fetch_round(round_number), self._wait_for_other_pin(round_number)
+            )
+            if fetched is None:
+                return
+            await self._write_files(*fetched)
+        assert self.published is not None
+        self._server.pinned_key = round_number, bytes.fromhex(self.published.model_hash)
+        self._server.pinned_buffers = {}
+        self._server.schedule_advert()
+
+    async def _wait_for_other_pin(self, round_number: int) -> None:
+        await self._context.ledger_changed.wait_until(lambda: self.pinned_round != round_number)
+
+    async def _fetch_round(self, round_number: int) -> tuple[Commit, Buffer | None]:
+        """Return no model if the path already has it."""
+        components = self._components
+        download = PinnedDownload(
+            self._context, components.links, components.store, self._server, components.history, round_number
+        )
+        commit = await download.fetch_commit()
+        if self._has_model(commit):
+            return commit, None
+        model = await components.disseminator.read_model(round_number, commit.record.body.model)
+        return commit, model or await download.fetch_model(commit)
+
+    async def _write_files(self, commit: Commit, model: Buffer | None) -> None:
+        description, disk = _describe(commit), self._context.disk
+        await disk.run(partial(write_files, disk, description, model))
+        self.published = description
+
+
+def _describe(commit: Commit) -> ModelDescription:
+    return ModelDescription(commit.round, commit.record.body.model.sha256.hex(), commit.record.hash.hex())

@@ -1,0 +1,193 @@
+"""Pins, config, the pause and signing keys, through the commands, on real processes."""
+
+import hashlib
+import json
+import subprocess
+from contextlib import suppress
+
+from tests.cluster.admin_commands import (
+    copy_admin_with_other_key,
+    parse_lines,
+    run_as_admin,
+    run_through_peer,
+)
+from tests.cluster.workload import wait_until
+from tests.compatibility.stored_fleet import build_command
+
+
+def read_served_round(fleet, name):
+    """Return None unless model.json describes model.safetensors."""
+    path = fleet.stores[name].path
+    with suppress(FileNotFoundError):
+        description = json.loads((path / "model.json").read_text())
+        if hashlib.sha256((path / "model.safetensors").read_bytes()).hexdigest() == description["model_hash"]:
+            assert description["model_hash"] == fleet.clients[name].get_round(description["round"]).model_hash
+            return description["round"]
+    return None
+
+
+def wait_for_served_round(fleet, round_number, names):
+    for name in names:
+        wait_until(lambda: read_served_round(fleet, name) == round_number, f"{name} serves {round_number}")  # noqa: B023
+
+
+def commit(fleet, *arguments):
+    (result,) = parse_lines(run_as_admin(fleet, fleet.names[0], *arguments, "--json"))
+    return result["round"]
+
+
+def assert_refused(result, text):
+    assert (result.returncode, result.stdout) == (1, ""), result
+    assert text in result.stderr.splitlines()[-1]
+    assert "Traceback" not in result.stderr
+
+
+def get_site(fleet):
+    site = fleet.clients[fleet.names[-1]].get_status().site
+    return site, [name for name in fleet.names if fleet.clients[name].get_status().site == site]
+
+
+def test_pin_holds_through_training_a_restart_and_a_wipe(create_workload):
+    workload = create_workload(peer_count=8)
+    fleet = workload.fleet
+    site, site_names = get_site(fleet)
+    other_names = [name for name in fleet.names if name not in site_names]
+    workload.run_rounds(7)
+
+    assert commit(fleet, "model", "pin", 2)
+    wait_for_served_round(fleet, 2, fleet.names)
+    assert commit(fleet, "model", "pin", 2) is None
+    assert commit(fleet, "model", "pin", 4, "--site", site)
+    wait_for_served_round(fleet, 4, site_names)
+
+    restarted, wiped = other_names[-2:]
+    fleet.kill(restarted, wiped)
+    inode = (fleet.stores[restarted].path / "model.safetensors").stat().st_ino
+    fleet.stores[wiped].wipe()
+    workload.run_rounds(2)
+    fleet.start(restarted, wiped)
+    assert wait_until(lambda: read_served_round(fleet, wiped), "the wiped box serves a model") == 2
+    workload.wait_until_voting(*fleet.names)
+    workload.run_rounds(2)
+    statuses = [workload.get_status(name) for name in other_names]
+    assert {(status.served_round, status.pinned_round) for status in statuses} == {(2, 2)}
+    assert (fleet.stores[restarted].path / "model.safetensors").stat().st_ino == inode
+
+    (fleet.stores[restarted].path / "model.safetensors").write_bytes(b"overwritten")
+    workload.run_rounds()
+    wait_for_served_round(fleet, 2, [restarted])
+
+    assert commit(fleet, "model", "unpin", "--site", site)
+    wait_for_served_round(fleet, 2, site_names)
+    assert commit(fleet, "model", "unpin")
+    latest_round = workload.run_rounds()
+    for name in fleet.names:
+        wait_until(lambda: (read_served_round(fleet, name) or 0) >= latest_round, "the latest round")  # noqa: B023
+    workload.verify_history()
+
+
+def test_invalid_commands_change_nothing(create_workload, tmp_path):
+    workload = create_workload()
+    fleet, name = workload.fleet, workload.fleet.names[0]
+    workload.run_rounds(4)
+    commit(fleet, "prune", "--before", 2, "--yes")
+    commit(fleet, "model", "pin", 3)
+    (tmp_path / "text.key").write_text("no key")
+
+    for arguments, text in (
+        (("model", "pin", 10**6), "round 1000000"),
+        (("model", "pin", 1), "pruned"),
+        (("model", "pin", 2, "--site", "nowhere"), "no site is named 'nowhere'"),
+        (("model", "unpin", "--site", ""), "no site is named ''"),
+        (
+            ("model", "pin", 2, "--signing-key", tmp_path / "text.key"),
+            "not an unencrypted elliptic-curve key",
+        ),
+        (("model", "pin", 2, "--signing-key", tmp_path / "missing.key"), "cannot read"),
+        (("prune", "--before", 4, "--yes"), "round 3 is pinned"),
+        (("config", "set", "rate"), "KEY=VALUE"),
+        (("config", "set", f"rate={2**64}"), "64 bits"),
+        (("config", "set", "text=" + "x" * 5000), "the limit is 4096"),
+        (("config", "unset", "rate"), "'rate' is not set"),
+        (("keys", "revoke", "job"), "no signing key is named 'job'"),
+        (("keys", "issue", "job", "--output", tmp_path / "text.key"), "File exists"),
+    ):
+        assert_refused(run_as_admin(fleet, name, *arguments), text)
+    assert_refused(run_through_peer(fleet, name, "model", "unpin"), "--admin-directory or --signing-key")
+    other_admin = copy_admin_with_other_key(fleet)
+    assert_refused(
+        run_through_peer(fleet, name, "model", "unpin", "--admin-directory", other_admin), "admin key"
+    )
+
+    assert workload.get_status(name).roster_version == 2
+    assert (tmp_path / "text.key").read_text() == "no key"
+
+
+def test_signing_key_signs_pins_and_config_until_it_is_revoked(create_workload, tmp_path):
+    workload = create_workload()
+    fleet, name, key_path = workload.fleet, workload.fleet.names[1], tmp_path / "job.key"
+    workload.run_rounds(2)
+    commit(fleet, "keys", "issue", "job", "--output", key_path)
+    assert key_path.stat().st_mode & 0o777 == 0o600
+
+    for arguments in (("model", "pin", 1), ("config", "set", "rate=0.5")):
+        assert parse_lines(run_through_peer(fleet, name, *arguments, "--signing-key", key_path, "--json"))[0][
+            "round"
+        ]
+    assert parse_lines(run_through_peer(fleet, name, "keys", "list", "--json")) == [{"name": "job"}]
+    workload.wait_for_round(commit(fleet, "keys", "revoke", "job"), name)
+    assert_refused(run_through_peer(fleet, name, "model", "unpin", "--signing-key", key_path), "revoked")
+
+    wiped = fleet.names[-1]  # It verifies the log, with the changes of the revoked key.
+    fleet.kill(wiped)
+    fleet.stores[wiped].wipe()
+    fleet.start(wiped)
+    wait_for_served_round(fleet, 1, fleet.names)
+    assert fleet.clients[wiped].wait_for_model(timeout=30).config == {"rate": 0.5}
+
+
+def test_config_applies_from_one_base_round_with_overrides(create_workload):
+    workload = create_workload()
+    fleet = workload.fleet
+    site, site_names = get_site(fleet)
+    values = {"rate": 0.01, "epochs": 2, "is_frozen": False, "name": "Süd = 1", "id": "7", "limit": "NaN"}
+    arguments = "rate=1e-2", "epochs=2", "is_frozen=false", "name=Süd = 1", 'id="7"', "limit=NaN"
+
+    first_round = commit(fleet, "config", "set", *arguments)
+    second_round = commit(fleet, "config", "set", "rate=0.5", "--site", site)
+    assert commit(fleet, "config", "set", "epochs=2") is None
+    third_round = commit(fleet, "config", "unset", "epochs")
+    workload.wait_for_round(third_round, *fleet.names)
+
+    for name in fleet.names:
+        client, override = fleet.clients[name], {"rate": 0.5} if name in site_names else {}
+        configs = []
+        for number in (first_round - 1, first_round, second_round):
+            with client._open_response("GET", f"/v1/rounds/{number}/model") as (response, _):
+                configs.append(json.loads(response.getheader("Hubfleet-Config")))
+        assert configs == [{}, values, values | override]
+        assert client.wait_for_model().config | {"epochs": 2} == values | override
+        assert "epochs" not in client.wait_for_model().config
+    rows = parse_lines(run_through_peer(fleet, fleet.names[0], "config", "show", "--json"))
+    assert (len(rows), rows[-1]) == (6, {"site": site, "key": "rate", "value": 0.5})
+
+
+def test_follow_prints_each_round_once_across_a_restart(create_workload):
+    workload = create_workload()
+    fleet, name = workload.fleet, workload.fleet.names[0]
+    arguments = "rounds", "--follow", "--json", "--first-round", 1, "--last-round", 6
+    command = build_command(*arguments, "--peer-directory", fleet.get_peer_directory(name))
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            workload.run_rounds()
+            lines = [process.stdout.readline()]
+            fleet.kill(name)
+            workload.run_rounds(2)
+            fleet.start(name)
+            workload.run_rounds(3)
+            lines += process.stdout.readlines()
+            assert process.wait(30) == 0
+        finally:
+            process.kill()
+    views = [json.loads(line) for line in lines]
+    assert [(view["round"], view["evaluated_round"]) for view in views] == [(n, n - 1) for n in range(1, 7)]
