@@ -12,7 +12,7 @@ from typing import Literal
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from hubfleet.codec.quantization import dequantize, quantize
+from hubfleet.aggregation.eight_bit_codes import dequantize, quantize
 from hubfleet.ledger.roster import Settings
 from hubfleet.model.files import encode_weights
 from hubfleet.model.header import extract_header

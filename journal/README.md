@@ -393,6 +393,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 ## Speed, scale and learning
 
 - [8-bit batches](eight-bit-batches.md)
+- [The chunk format](chunk-format.md)
 - [Does anything but the archive grow?](soak.md)
 - [Does the fleet learn as well as a central server?](learning.md)
 - [Empty rounds raised the peak](peak-in-empty-rounds.md)

@@ -9,10 +9,10 @@ from weakref import WeakKeyDictionary
 import msgspec
 import numpy as np
 
+from hubfleet.aggregation.eight_bit_codes import GROUP_LENGTH, MARGIN_BYTES, dequantize, quantize
 from hubfleet.aggregation.manifest import Manifest
 from hubfleet.aggregation.vector_store import VectorStore, WeightedSum
 from hubfleet.codec.checksum import Checksum
-from hubfleet.codec.quantization import GROUP_LENGTH, MARGIN_BYTES, dequantize, quantize
 from hubfleet.context import PeerContext
 from hubfleet.model.layout import Layout
 from hubfleet.runtime.buffers import Buffer

@@ -11,12 +11,12 @@ import msgspec
 
 from hubfleet.aggregation.authorship import verify_signatures
 from hubfleet.aggregation.eight_bit import EightBitEncoder
+from hubfleet.aggregation.eight_bit_codes import dequantize
 from hubfleet.aggregation.manifest import Manifest
 from hubfleet.aggregation.progress import RelayProgress
 from hubfleet.aggregation.site_tree import FAN_IN
 from hubfleet.aggregation.uplink_probe import UplinkProbe, compute_slow_upload_seconds
 from hubfleet.aggregation.vector_store import Entry, VectorKind, VectorStore, WeightedSum
-from hubfleet.codec.quantization import dequantize
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, has_bit, make_bitmap
 from hubfleet.ledger.record import UpdateKey

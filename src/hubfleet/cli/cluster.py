@@ -14,6 +14,7 @@ from hubfleet.cli.common import (
     AcknowledgementOption,
     JsonOption,
     MaxUpdateNormOption,
+    PrecisionOption,
     TrainerOption,
     UpdateLimitsOption,
     print_diagnostic,
@@ -74,6 +75,7 @@ def run_local_fleet(
     update_limits: UpdateLimitsOption = None,
     acknowledgement: AcknowledgementOption = None,
     max_update_norm: MaxUpdateNormOption = None,
+    precision: PrecisionOption = None,
     seed: Annotated[int | None, typer.Option(min=0, help="Seed of the initial model. [default: 0]")] = None,
     as_json: JsonOption = False,
 ) -> None:

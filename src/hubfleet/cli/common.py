@@ -9,7 +9,7 @@ from typing import Annotated, Any, TypeAlias
 import msgspec
 import typer
 
-from hubfleet.ledger.roster import Acknowledgement
+from hubfleet.ledger.roster import Acknowledgement, Precision
 
 PEER_DIRECTORY_VARIABLE = "HUBFLEET_PEER_DIRECTORY"
 
@@ -29,6 +29,10 @@ TrainerOption: TypeAlias = Annotated[
 AcknowledgementOption: TypeAlias = Annotated[
     Acknowledgement | None,
     typer.Option(help="Whether the second copy of an update is in its own site (the default) or in another."),
+]
+PrecisionOption: TypeAlias = Annotated[
+    Precision | None,
+    typer.Option(help="exact (the default), or compact: unbiased rounding, and about a tenth of the bytes."),
 ]
 UpdateLimitsOption: TypeAlias = Annotated[
     bool | None, typer.Option(help="Cap mistaken sample counts, and scale down oversized updates.")

@@ -5,7 +5,13 @@ from typing import Annotated, TypeAlias
 
 import typer
 
-from hubfleet.cli.common import AcknowledgementOption, MaxUpdateNormOption, UpdateLimitsOption, escape_text
+from hubfleet.cli.common import (
+    AcknowledgementOption,
+    MaxUpdateNormOption,
+    PrecisionOption,
+    UpdateLimitsOption,
+    escape_text,
+)
 from hubfleet.cli.disk_forecast import describe_archive_growth
 from hubfleet.cli.roster_warnings import iterate_warnings
 from hubfleet.errors import ConfigurationError
@@ -50,6 +56,7 @@ def init_fleet(
     update_limits: UpdateLimitsOption = True,
     acknowledgement: AcknowledgementOption = None,
     max_update_norm: MaxUpdateNormOption = None,
+    precision: PrecisionOption = None,
     statistics: StatisticsOption = None,
 ) -> None:
     """Create a fleet's credentials and one directory to copy to each box."""
@@ -61,6 +68,7 @@ def init_fleet(
         heartbeat_interval=heartbeat_interval,
         update_limits=_DEFAULTS.update_limits if update_limits else False,
         acknowledgement=acknowledgement or _DEFAULTS.acknowledgement,
+        precision=precision or _DEFAULTS.precision,
         max_update_norm=max_update_norm or _DEFAULTS.max_update_norm,
     )
     rows = read_inventory(inventory)

@@ -20,6 +20,7 @@ from hubfleet.cli.common import (
     JsonOption,
     MaxUpdateNormOption,
     PeerDirectoryOption,
+    PrecisionOption,
     UpdateLimitsOption,
     print_json,
     print_table,
@@ -106,7 +107,12 @@ def list_members(
         f"Roster version {view.roster_version} at round {view.round}: {len(view.members)} members, "
         f"quorum {view.quorum_size}."
     )
-    unset_values = {"update_limits": True, "acknowledgement": "site", "max_update_norm": "none"}
+    unset_values = {
+        "update_limits": True,
+        "acknowledgement": "site",
+        "max_update_norm": "none",
+        "precision": "exact",
+    }
     settings = [
         (name, unset_values[name] if value is msgspec.UNSET else value)
         for name, value in msgspec.structs.asdict(view.settings).items()
@@ -195,6 +201,7 @@ def update_members(
     update_limits: UpdateLimitsOption = None,
     acknowledgement: AcknowledgementOption = None,
     max_update_norm: MaxUpdateNormOption = None,
+    precision: PrecisionOption = None,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     as_json: JsonOption = False,
 ) -> None:

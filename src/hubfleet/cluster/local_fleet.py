@@ -12,7 +12,7 @@ import msgspec
 from hubfleet.cluster.ports import LOOPBACK_HOST, reclaim_ports, reserve_ports
 from hubfleet.cluster.resources import check_resources
 from hubfleet.errors import ConfigurationError
-from hubfleet.ledger.roster import MIN_QUORUM_SIZE, Acknowledgement, Settings
+from hubfleet.ledger.roster import MIN_QUORUM_SIZE, Acknowledgement, Precision, Settings
 from hubfleet.provisioning.fleet import create_fleet
 from hubfleet.provisioning.inventory import InventoryRow
 from hubfleet.provisioning.peer_directory import PeerDirectory
@@ -39,6 +39,7 @@ class FleetOptions(msgspec.Struct, frozen=True):
     update_limits: bool = True
     acknowledgement: Acknowledgement = Acknowledgement.SITE
     max_update_norm: float = 0.0
+    precision: Precision = Precision.EXACT
 
 
 @dataclass(frozen=True)
@@ -115,6 +116,7 @@ def _provision_fleet(directory: Path, given_options: Mapping[str, Any], resource
         heartbeat_interval=options.heartbeat_interval,
         update_limits=options.update_limits,
         acknowledgement=options.acknowledgement,
+        precision=options.precision,
         max_update_norm=options.max_update_norm or msgspec.UNSET,
     )
     create_fleet(rows, model, settings, directory)

@@ -1,113 +1,84 @@
-"""A lossy 8-bit encoding of a range of a vector.
+"""Unbiased rounding to integer multiples of a step, and the steps of the compact precision.
 
-Each tensor of the float32 section is divided into groups of GROUP_LENGTH values, counted from its own start. The
-scale of a group is its largest magnitude, also where the range has only a part of it. A decoded value thus depends on
-its tensor alone, so tied tensors stay equal. Its error is at most scale / 254, and encoding it again changes nothing.
-
-The encoding is: the float64 values unchanged; one float32 scale per group; the float32 values of the statistics,
-which stay exact; one int8 per float32 value.
+A step ratio is a step divided by the RMS of the values that it rounds. The expected squared error of a value is
+at most a quarter of the squared step, and usually a sixth. See journal/chunk-format.md.
 """
 
-import functools
-from collections.abc import Iterator
+import math
+from typing import NamedTuple
 
 import numpy as np
 
-from hubfleet.model.arithmetic import BLOCK_LENGTH, allocate_buffer
-from hubfleet.model.header import Array, DType
-from hubfleet.model.layout import Layout
-from hubfleet.runtime.buffers import Buffer
+from hubfleet.model import arithmetic
+from hubfleet.model.header import Array
 
-GROUP_LENGTH = 128
-MARGIN_BYTES = 4 * GROUP_LENGTH
-"""How far a group can extend beyond a range."""
-_MAX_CODE = 127
+UPDATE_STEP_RATIO = 0.25
+SITE_STEP_RATIO = 1.0
+"""For a site with the mean share of the samples."""
+MAX_SITE_STEP_RATIO = 2.0
+"""A late batch can be alone in its round, and its error is then that of the round."""
+CHANGE_STEP_RATIO = 0.5
+MIN_STEP, MAX_STEP = 2.0**-50, 2.0**50
+"""Between these, the square of a step is a normal float32."""
+MAX_CODE = 2**14
+_STEP_MASK = np.uint32(0xFFFF0000)
+_DITHER_SCALE = 2.0**-16
+_MAX_RESIDUAL_STEPS = 1 + 2.0**-7
+"""Above 1, since a float32 code of up to MAX_CODE is itself rounded."""
 
 
-def quantize(layout: Layout, offset: int, size: int, data_offset: int, data: Buffer) -> Buffer:
-    """Encode the size bytes of a finite vector from offset. Raises ValueError for a wrong range.
+class RoundingError(ArithmeticError):
+    """This machine has computed a rounding that is more than a step from its input."""
 
-    data is the vector from data_offset. It covers the range and MARGIN_BYTES on both sides, where they exist.
+
+class Rounding(NamedTuple):
+    step_ratio: float
+    seed: bytes
+    """Must differ between the roundings that a sum combines, or their errors are correlated."""
+
+
+def compute_site_step_ratio(sample_count: int, mean_sample_count: float) -> float:
+    """Return a ratio with which each site adds the same error to the round, so that small sites send few bits."""
+    ratio = SITE_STEP_RATIO * mean_sample_count / sample_count
+    return min(max(ratio, UPDATE_STEP_RATIO), MAX_SITE_STEP_RATIO)
+
+
+def choose_step(values: Array, step_ratio: float) -> float | None:
+    """Return a step, or None if values are too small or too large to round.
+
+    It has 8 significant bits, so its product with a code is exact in float32 on every processor.
     """
-    encoding = _Encoding(layout, offset, size)
-    float64_section, float32_section = layout.split_range(
-        offset, memoryview(data)[offset - data_offset :][:size]
-    )
-    result = allocate_buffer(encoding.size)
-    encoded_float64, scales, statistics, codes = encoding.split_parts(result)
-    encoded_float64[:] = float64_section
-    if len(float32_section):
-        bounds = encoding.group_bounds
-        values = np.frombuffer(
-            data, "<f4", bounds[-1] - bounds[0], layout.float64_size + 4 * bounds[0] - data_offset
-        )
-        scales[:] = np.maximum.reduceat(np.abs(values), bounds[:-1] - bounds[0])
-        statistics[:] = float32_section[encoding.statistic_indices]
-        for block, block_scales in encoding.iterate_scales(np.where(scales > 0, scales, 1)):
-            codes[block] = np.rint(float32_section[block] / block_scales * _MAX_CODE)
-    return result
+    is_float64 = values.dtype == np.float64
+    norm = (arithmetic.measure_float64_norm if is_float64 else arithmetic.measure_float32_norm)(values)
+    step = norm * max(step_ratio / math.sqrt(len(values)), 2 / MAX_CODE)
+    if not MIN_STEP <= step <= MAX_STEP:
+        return None
+    return float((np.float32(step).view(np.uint32) & _STEP_MASK).view(np.float32))
 
 
-def dequantize(layout: Layout, offset: int, size: int, data: Buffer) -> Buffer:
-    """Decode data to the size bytes of a vector from offset. Raises ValueError for an invalid encoding."""
-    encoding = _Encoding(layout, offset, size)
-    if len(data) != encoding.size:
-        raise ValueError(f"the quantized range has {len(data)} bytes, expected {encoding.size}")
-    encoded_float64, scales, statistics, codes = encoding.split_parts(data)
-    if not all(np.isfinite(values).all() for values in (encoded_float64, scales, statistics)):
-        raise ValueError("the quantized range contains a NaN or an infinity")
-    if codes.min(initial=0) < -_MAX_CODE:
-        raise ValueError(f"the quantized range contains a code below {-_MAX_CODE}")
-    result = allocate_buffer(size)
-    float64_section, float32_section = layout.split_range(offset, result)
-    float64_section[:], float32_section[:] = encoded_float64, codes
-    float32_section /= _MAX_CODE
-    for block, block_scales in encoding.iterate_scales(scales):
-        float32_section[block] *= block_scales
-    float32_section[encoding.statistic_indices] = statistics
-    return result
+def scale_codes(codes: Array, step: float, output: Array) -> None:
+    np.multiply(codes, output.dtype.type(step), out=output)
 
 
-class _Encoding:
-    """The structure of the encoding of one range. Indices count the values of the float32 section."""
+def round_values(values: Array, step: float, rng: np.random.Generator, codes: Array, output: Array) -> float:
+    """Fill the int16 codes, and output with their values. Return the expected sum of the squared errors.
 
-    def __init__(self, layout: Layout, offset: int, size: int) -> None:
-        float64_count, float32_count = layout.count_range_values(offset, size)
-        bounds, start = _list_group_bounds(layout), max(0, offset - layout.float64_size) // 4
-        first = int(np.searchsorted(bounds, start, "right")) - 1
-        last = int(np.searchsorted(bounds, start + float32_count)) if float32_count else first
-        self.group_bounds = bounds[first : last + 1]
-        """Of the whole groups that overlap the range."""
-        self.group_lengths = np.diff(self.group_bounds.clip(start, start + float32_count))
-        """The number of each group's values that are in the range."""
-        self.statistic_indices = layout.list_statistic_indices(offset, size)[1]
-        self._parts: list[tuple[DType, int]] = [
-            (np.dtype("<f8"), float64_count),
-            (np.dtype("<f4"), len(self.group_lengths)),
-            (np.dtype("<f4"), len(self.statistic_indices)),
-            (np.dtype("i1"), float32_count),
-        ]
-        self.size = sum(dtype.itemsize * length for dtype, length in self._parts)
-
-    def iterate_scales(self, scales: Array) -> Iterator[tuple[slice, Array]]:
-        """Yield blocks of the range's float32 values that fit the L2 cache, with the scale of each value."""
-        start, step = 0, BLOCK_LENGTH // GROUP_LENGTH
-        for first in range(0, len(scales), step):
-            block_scales = scales[first : first + step].repeat(self.group_lengths[first : first + step])
-            yield slice(start, start + len(block_scales)), block_scales
-            start += len(block_scales)
-
-    def split_parts(self, data: Buffer) -> list[Array]:
-        arrays: list[Array] = []
-        for dtype, length in self._parts:
-            arrays.append(np.frombuffer(data, dtype, length, sum(array.nbytes for array in arrays)))
-        return arrays
-
-
-@functools.lru_cache(maxsize=1)
-def _list_group_bounds(layout: Layout) -> Array:
-    """Return the index in the float32 section of each group's start, and of the section's end."""
-    extents = [extent for extent in layout.tensor_ranges.values() if extent.start >= layout.float64_size]
-    starts = [np.arange(extent.start, extent.stop, 4 * GROUP_LENGTH) for extent in extents]
-    bounds: Array = (np.concatenate([*starts, [layout.vector_size]]) - layout.float64_size) // 4
-    return bounds
+    A zero stays zero. Raises RoundingError.
+    """
+    variance = 0.0
+    for block in arithmetic.iterate_blocks(len(values)):
+        length = block.stop - block.start
+        # 16 random bits per value, and the lower bits once per block, give each value a uniform dither.
+        dither = rng.bit_generator.random_raw(-(-length // 4)).view(np.int16)[:length].astype(values.dtype)
+        dither += rng.random()
+        dither *= _DITHER_SCALE
+        scratch = values[block] * (1 / step)
+        scratch += dither
+        codes[block] = np.rint(scratch, out=scratch)
+        scale_codes(codes[block], step, output[block])
+        residuals = np.abs(np.subtract(output[block], values[block], out=scratch), out=scratch)
+        if not (residual := float(residuals.max())) <= _MAX_RESIDUAL_STEPS * step:
+            raise RoundingError(f"a rounding to the step {step:g} has the residual {residual:g}")
+        # A value at the distances a and step - a from its two neighbours has the variance a * (step - a).
+        variance += float(np.dot(residuals, np.subtract(step, residuals, out=dither)))
+    return max(variance, 0.0)

@@ -37,6 +37,13 @@ class Acknowledgement(enum.StrEnum):
     REMOTE = "remote"
 
 
+class Precision(enum.StrEnum):
+    """Whether updates, batches and the round's change are rounded on their way. See codec/quantization.py."""
+
+    EXACT = "exact"
+    COMPACT = "compact"
+
+
 def compute_quorum_size(member_count: int) -> int:
     return max(MIN_QUORUM_SIZE, member_count // 2 + 1)
 
@@ -83,6 +90,13 @@ class Settings(msgspec.Struct, frozen=True):
     """Unset means SITE."""
     max_update_norm: float | msgspec.UnsetType = msgspec.UNSET
     """An update is scaled down until its parameters have this L2 norm. Unset means no limit."""
+    precision: Precision | msgspec.UnsetType = msgspec.UNSET
+    """Unset means EXACT. COMPACT moves about a tenth of the bytes. It is off by default because it changes the
+    result; turn it on where `init` recommends it for the links. See journal/chunk-format.md."""
+
+    @property
+    def is_compact(self) -> bool:
+        return self.precision is Precision.COMPACT
 
     @property
     def has_remote_acknowledgement(self) -> bool:

@@ -25,7 +25,7 @@ from hubfleet.model.header import (
 )
 from hubfleet.model.kinds import TensorKinds
 from hubfleet.model.statistics import find_statistics
-from hubfleet.model.ties import Tie, copy_tied_values, describe_broken_tie
+from hubfleet.model.ties import Tie, copy_tied_values, describe_broken_tie, list_copies
 from hubfleet.runtime.buffers import Buffer
 
 Coefficient: TypeAlias = float | tuple[float, float]
@@ -110,6 +110,20 @@ class Layout:
     def statistic_ranges(self) -> list[range]:
         """The bytes of each statistic in a vector, in ascending order."""
         return [extent for name, extent in self.tensor_ranges.items() if name in self.statistics]
+
+    def list_parameters(self, min_value_count: int) -> list[str]:
+        """Return the floating-point tensors of at least that size that are no statistics, in the order of a vector."""
+        return [
+            name
+            for name, item in self._segments.items()
+            if item.is_float and item.tensor.element_count >= min_value_count and name not in self.statistics
+        ]
+
+    @cached_property
+    def tied_copies(self) -> frozenset[str]:
+        """The tensors whose every value apply_delta takes from another tensor."""
+        shapes = {view.name: self._segments[view.name].tensor.shape for tie in self.ties for view in tie}
+        return frozenset(name for tie in self.ties for name in list_copies(tie, shapes))
 
     def decode_weights(self, model: Buffer) -> dict[str, Array]:
         """Return views of the tensors in model. They are writable if model is."""

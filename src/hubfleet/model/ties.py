@@ -51,6 +51,16 @@ def create_views(tie: Tie, tensors: Mapping[str, Array], dtype: DType | None = N
     }
 
 
+def list_copies(tie: Tie, shapes: Mapping[str, Sequence[int]]) -> list[str]:
+    """Return the views whose every value an earlier view decides."""
+    tensors = {view.name: np.broadcast_to(False, shapes[view.name]) for view in tie}
+    names = []
+    for name, is_decided in create_views(tie, tensors).items():
+        names += [name] if is_decided.all() else []
+        is_decided[...] = True
+    return names
+
+
 def _merge_values(tie: Tie, tensors: Mapping[str, Array]) -> dict[str, Array]:
     views = create_views(tie, tensors)
     for name in reversed(views):

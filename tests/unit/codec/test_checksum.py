@@ -10,9 +10,9 @@ from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 
 from hubfleet.aggregation.eight_bit import is_correctly_rounded
+from hubfleet.aggregation.eight_bit_codes import dequantize, quantize
 from hubfleet.aggregation.manifest import ChunkLayout
 from hubfleet.codec.checksum import WEIGHT_PERIOD, Checksum, ChecksumCalculator, combine_checksums
-from hubfleet.codec.quantization import dequantize, quantize
 from hubfleet.dissemination.rebuild import WrongModelError, find_wrong_chunks, rebuild_model
 from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.record import ModelManifest

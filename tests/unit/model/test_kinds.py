@@ -7,7 +7,7 @@ import ml_dtypes
 import numpy as np
 import pytest
 
-from hubfleet.codec.quantization import dequantize, quantize
+from hubfleet.aggregation.eight_bit_codes import dequantize, quantize
 from hubfleet.codec.recomputation import is_correct_model
 from hubfleet.errors import ConfigurationError, InvalidUpdateError
 from hubfleet.model.files import decode_file, encode_weights

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from hubfleet.codec.quantization import GROUP_LENGTH, MARGIN_BYTES, dequantize, quantize
+from hubfleet.aggregation.eight_bit_codes import GROUP_LENGTH, MARGIN_BYTES, dequantize, quantize
 from hubfleet.model.arithmetic import BLOCK_LENGTH, FLOAT32_MAX
 from hubfleet.model.files import encode_weights
 from hubfleet.model.header import extract_header

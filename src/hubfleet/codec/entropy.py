@@ -1,0 +1,76 @@
+"""Lossless compression of small integers, to within a few percent of their entropy.
+
+A symbol has 2, 4 or 8 bits, and its highest value is an escape: that code is in a second stream. The codes are cut
+into 8 / bit_count equal parts, and byte i has symbol i of each. Zstandard then gives each byte a Huffman code.
+"""
+
+import struct
+
+import numpy as np
+import zstandard
+
+from hubfleet.model.header import Array
+from hubfleet.runtime.buffers import Buffer
+
+_HEADER = struct.Struct("<BI")
+"""The bit count of a symbol, and the size of the symbols' frame. The escaped codes' frame follows that."""
+_MAX_MEAN_SQUARE_BY_BIT_COUNT = {2: 0.5, 4: 14.0, 8: float("inf")}
+"""With larger codes, the escapes cost more than the packing saves. See journal/chunk-format.md."""
+_SAMPLE_STRIDE = 37
+_PARAMETERS = zstandard.ZstdCompressionParameters(
+    strategy=zstandard.STRATEGY_FAST, window_log=17, hash_log=6, chain_log=6, search_log=1, min_match=7
+)
+"""Matches among random symbols cost time and bytes, so these find little but runs."""
+
+
+def compress_frame(data: Buffer) -> bytes:
+    # A compressor is not thread-safe.
+    return zstandard.ZstdCompressor(compression_params=_PARAMETERS).compress(data)
+
+
+def decompress_frame(frame: Buffer, size: int) -> bytes:
+    """Raises ValueError unless frame has size bytes. No more than those are allocated."""
+    try:
+        if (stated_size := zstandard.frame_content_size(frame)) != size:
+            raise ValueError(f"a frame states {stated_size} bytes, expected {size}")
+        return zstandard.ZstdDecompressor().decompress(frame, allow_extra_data=False)
+    except zstandard.ZstdError as error:
+        raise ValueError(f"a frame is corrupt: {error}") from error
+
+
+def encode_codes(codes: Array) -> bytes:
+    """codes is a non-empty int16 array, with magnitudes below 2^15 - 2^7."""
+    mean_square = np.square(codes[::_SAMPLE_STRIDE].clip(-16, 16)).mean()
+    bit_count = next(count for count, limit in _MAX_MEAN_SQUARE_BY_BIT_COUNT.items() if mean_square <= limit)
+    escape, part_count = 2**bit_count - 1, 8 // bit_count
+    shifted = (codes + escape // 2).view(np.uint16)  # A code below the range wraps around to above it.
+    escaped = codes[np.flatnonzero(shifted >= escape)].astype("<i2")
+    parts = np.zeros((part_count, -(-len(codes) // part_count)), np.uint8)
+    parts.reshape(-1)[: len(codes)] = np.minimum(shifted, escape, out=shifted)
+    for index in range(1, part_count):
+        parts[0] |= parts[index] * np.uint8(1 << bit_count * index)
+    frame = compress_frame(parts[0].data)
+    byte_planes = escaped.view(np.uint8).reshape(-1, 2).T.tobytes()
+    return b"".join([_HEADER.pack(bit_count, len(frame)), frame, compress_frame(byte_planes)])
+
+
+def decode_codes(data: memoryview, count: int) -> Array:
+    """Return count int16 codes. Raises ValueError."""
+    if len(data) < _HEADER.size:
+        raise ValueError(f"the codes have only {len(data)} bytes")
+    bit_count, frame_size = _HEADER.unpack_from(data)
+    if bit_count not in _MAX_MEAN_SQUARE_BY_BIT_COUNT:
+        raise ValueError(f"a symbol cannot have {bit_count} bits")
+    escape, part_count, frame_end = 2**bit_count - 1, 8 // bit_count, _HEADER.size + frame_size
+    packed = np.frombuffer(
+        decompress_frame(data[_HEADER.size : frame_end], -(-count // part_count)), np.uint8
+    )
+    parts = np.empty((part_count, len(packed)), np.uint8)
+    for index, part in enumerate(parts):
+        np.bitwise_and(packed // np.uint8(1 << bit_count * index), escape, out=part)
+    symbols = parts.reshape(-1)[:count]
+    indices = np.flatnonzero(symbols == escape)
+    low, high = np.frombuffer(decompress_frame(data[frame_end:], 2 * len(indices)), np.uint8).reshape(2, -1)
+    codes: Array = np.subtract(symbols, escape // 2, dtype=np.int16)
+    codes[indices] = (high.astype(np.uint16) << 8 | low).view(np.int16)
+    return codes
