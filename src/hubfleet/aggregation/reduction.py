@@ -64,6 +64,8 @@ class ReduceShard(Message, frozen=True):
 
 class Shard(Message, frozen=True):
     chunk_digests: tuple[Digest, ...] = ()
+    chunk_sizes: tuple[Annotated[int, msgspec.Meta(ge=0)], ...] = ()
+    """Both describe the encoded chunks."""
     failed_shard_owner: PeerId | None = None
     """The peer whose partial sum is missing, in which case there are no chunk_digests."""
 
@@ -100,9 +102,9 @@ class ShardReducer:
         self,
         context: PeerContext,
         vector_store: VectorStore,
-        publish_shard: Callable[[int, int, Buffer], None],
+        publish_shard: Callable[[int, int, Sequence[Buffer]], None],
     ) -> None:
-        """publish_shard receives the round, the offset in the delta and the bytes of each finished shard."""
+        """publish_shard receives the round, the first chunk's index and the encoded chunks of each shard."""
         self._requests: dict[int, ReduceShard] = {}
         """Those of the open round, by plan id."""
         self._job: tuple[ReduceShard, asyncio.Task[Shard]] | None = None
@@ -192,8 +194,10 @@ class ShardReducer:
             return Shard()
         except OSError:
             return Shard()
-        self._publish_shard(request.round, offset, data)
-        return Shard(tuple(digests))
+        size = chunk_layout.chunk_size
+        encoded_chunks = [data[start : start + size] for start in range(0, len(data), size)]
+        self._publish_shard(request.round, shard.start, encoded_chunks)
+        return Shard(tuple(digests), tuple(map(len, encoded_chunks)))
 
     async def _sum_group(self, shard_map: ShardMap, terms: Terms, chunks: range) -> Buffer:
         chunk_layout, parts = self._vector_store.chunk_layout, []

@@ -241,8 +241,8 @@ class Round:
     def on_shard(self, hub: int, shard: Shard, now: float) -> None:
         assert self.phase == Phase.REDUCE
         assert self._content is not None
-        if len(shard.chunk_digests) == len(self._content.shards[hub]):
-            self._content.chunk_digests[hub] = shard.chunk_digests
+        if len(shard.chunk_digests) == len(shard.chunk_sizes) == len(self._content.shards[hub]):
+            self._content.finished_shards[hub] = shard
             self._shard_progress[hub].set_remaining_count(0, now)
             self._progress_time = now
         else:
@@ -434,7 +434,7 @@ class Round:
 
     def _get_awaited_former_hubs(self, hub: int) -> int:
         """Return the bitmap of the peers that are no hubs, and whose partial sums hub may still be reading."""
-        if self.phase != Phase.REDUCE or not self._content or hub in self._content.chunk_digests:
+        if self.phase != Phase.REDUCE or not self._content or hub in self._content.finished_shards:
             return 0
         return self._content.get_shard_owners(hub) & ~make_bitmap(self.assignment.hubs)
 
@@ -579,7 +579,7 @@ class Round:
     def _advance_reduce(self, now: float) -> None:
         content = self._content
         assert content is not None
-        if content.is_confirmed and len(content.chunk_digests) == len(content.shards):
+        if content.is_confirmed and len(content.finished_shards) == len(content.shards):
             self._start_dissemination(content.build_candidate(), content.round_inputs, now)
 
     def _start_dissemination(self, candidate: CandidateDelta, inputs: RoundInputs, now: float) -> None:

@@ -6,7 +6,7 @@ from hubfleet.aggregation.admission import BatchAdmission
 from hubfleet.aggregation.cross_check import RecomputeRound
 from hubfleet.aggregation.limits import Limits
 from hubfleet.aggregation.manifest import ChunkLayout, ShardMap, list_placed_chunks
-from hubfleet.aggregation.reduction import ReduceShard
+from hubfleet.aggregation.reduction import ReduceShard, Shard
 from hubfleet.aggregation.spec import compute_aggregation_spec
 from hubfleet.codec.checksum import ChecksumCalculator
 from hubfleet.ledger.bitmap import make_bitmap
@@ -41,8 +41,8 @@ class RoundContent:
         self.is_confirmed = False
         """Whether a second peer has computed the same spec."""
         self.shards = split_into_shards(len(chunk_layout.chunks), hubs) if spec.terms else {}
-        self.chunk_digests: dict[int, tuple[bytes, ...]] = {}
-        """Of the shard of each hub that has computed it."""
+        self.finished_shards: dict[int, Shard] = {}
+        """By hub."""
         self._hubs = tuple(hubs)
         self._round = ledger.round + 1
         self._chunk_layout = chunk_layout
@@ -64,10 +64,12 @@ class RoundContent:
         )
 
     def build_candidate(self) -> CandidateDelta:
-        """Call once chunk_digests has every shard."""
-        digests = tuple(digest for hub in self.shards for digest in self.chunk_digests[hub])
+        """Call once finished_shards has every shard."""
+        shards = [self.finished_shards[hub] for hub in self.shards]
+        digests = tuple(digest for shard in shards for digest in shard.chunk_digests)
+        sizes = tuple(size for shard in shards for size in shard.chunk_sizes)
         delta = ModelManifest.from_chunk_digests(
-            self._chunk_layout.vector_size, self._chunk_layout.chunk_size, digests
+            self._chunk_layout.vector_size, self._chunk_layout.chunk_size, digests, sizes
         )
         return CandidateDelta(
             self.round_inputs.plan_id,

@@ -1,5 +1,6 @@
 """Serves and advertises the models on disk, and the deltas and partial downloads in memory."""
 
+from collections.abc import Sequence
 from functools import partial
 
 from hubfleet.context import PeerContext
@@ -31,15 +32,15 @@ class ChunkServer:
         self._context = context
         self.adverts = adverts
         self._store = store
-        self._shard: tuple[int, int, Buffer] | None = None
+        self._shard: tuple[int, int, Sequence[Buffer]] | None = None
         self._advert_timer = Debouncer(self.advertise)
         self._served_times: dict[int, float] = {}
         self._delta_read_times: dict[ModelKey, float] = {}
         context.messenger.serve(ReadModel, self._serve_chunks, UPLOAD_SLOT_COUNT, sheds_load=True)
 
-    def publish_shard(self, round_number: int, offset: int, data: Buffer) -> None:
-        """Serve data as that part of any delta of round_number, until the next call. Receivers verify it."""
-        self._shard = round_number, offset, data
+    def publish_shard(self, round_number: int, first_chunk: int, chunks: Sequence[Buffer]) -> None:
+        """Serve encoded chunks as part of any delta of round_number, until the next call. Receivers verify them."""
+        self._shard = round_number, first_chunk, chunks
 
     @property
     def retention_seconds(self) -> float:
@@ -104,9 +105,14 @@ class ChunkServer:
         if buffer and (data := buffer.read(request)) is not None:
             return data
         if request.is_delta and self._shard and self._shard[0] == request.round:
-            _, offset, shard = self._shard
-            if offset <= request.offset <= offset + len(shard) - request.size:
-                return memoryview(shard)[request.offset - offset :][: request.size]
+            _, first_chunk, chunks = self._shard
+            parts: list[Buffer] = []
+            for chunk in (
+                chunks[request.first_chunk - first_chunk :] if request.first_chunk >= first_chunk else ()
+            ):
+                parts.append(chunk)
+                if sum(map(len, parts)) == request.size:
+                    return b"".join(parts) if len(parts) > 1 else chunk
         return None
 
     async def _serve_chunks(self, sender: int, request: ReadModel, payload: Buffer) -> Reply:

@@ -14,13 +14,20 @@ from collections.abc import Awaitable, Callable, Hashable, Sequence
 from functools import partial
 
 from hubfleet.codec.checksum import ChecksumCalculator
+from hubfleet.codec.chunks import ChunkCodec
 from hubfleet.context import PeerContext
 from hubfleet.dissemination.adverts import AdvertExchange, ModelKey
 from hubfleet.dissemination.chunk_server import ChunkServer
 from hubfleet.dissemination.download import Download
 from hubfleet.dissemination.import_policy import find_upstream
 from hubfleet.dissemination.model_buffer import ModelBuffer
-from hubfleet.dissemination.rebuild import WrongModelError, find_wrong_chunks, is_valid_delta, rebuild_model
+from hubfleet.dissemination.rebuild import (
+    WrongModelError,
+    decode_delta,
+    find_wrong_chunks,
+    is_valid_delta,
+    rebuild_model,
+)
 from hubfleet.dissemination.remote_source import RemoteSourceSearch
 from hubfleet.dissemination.target import Target
 from hubfleet.errors import PrunedError, UnavailableError
@@ -77,6 +84,7 @@ class ModelDisseminator:
         self._current_plan = current_plan
         self._store = store
         self._calculator = calculator
+        self._codec = ChunkCodec(calculator.layout, calculator.chunk_size)
         self._report_error = report_error
         self._get_excluded_sources = get_excluded_sources
         self._fetch_record = fetch_record
@@ -165,6 +173,8 @@ class ModelDisseminator:
         )
         for hub, shard in state.candidate.shards.items():
             chunks &= ~make_bitmap(shard) if hub in near_peers else -1
+        if delta := state.candidate.delta:  # An empty chunk needs no hub.
+            chunks |= (1 << len(delta.chunk_digests)) - 1 & ~delta.nonempty_chunks & ~state.wrong_chunks
         is_needed = download is not None and download.target.round >= context.ledger.round
         is_stored = result is not None and self._store.has_model(round_number, result.model.sha256)
         return CandidateProgress(
@@ -336,7 +346,7 @@ class ModelDisseminator:
                 targets.insert(0, resumed)
         for target in targets:
             chunks = self._get_chunks(target)
-            missing = (1 << len(target.manifest.chunk_digests)) - 1 & ~chunks
+            missing = target.manifest.nonempty_chunks & ~chunks
             if not missing or self._has_local_copy(target):
                 return target
             sources = self._adverts.list_sources(*target.key)
@@ -505,9 +515,10 @@ class ModelDisseminator:
             if self._store.has_model(target.round - 1, target.parent.sha256):  # It is still a target.
                 await self._changed.wait(context.heartbeat_interval / 4)
             return
+        vector = await context.disk.run(lambda: decode_delta(self._codec, delta))
         if state and state.candidate.delta:
             state.wrong_chunks = await context.disk.run(
-                lambda: find_wrong_chunks(self._calculator, state.candidate, delta.data)
+                lambda: find_wrong_chunks(self._calculator, state.candidate, vector)
             )
             if state.wrong_chunks:
                 logger.warning("the delta of round %d is not the sum of its updates", target.round)
@@ -523,7 +534,7 @@ class ModelDisseminator:
                     self._calculator.layout,
                     parent,
                     target.parent,
-                    delta.data,
+                    vector,
                     target.round,
                     needs_magnitudes,
                 )

@@ -224,13 +224,17 @@ class Download:
             asyncio.get_running_loop().call_later(delay, link_failure.set_result, None)
 
     def _start_request(self, source: int, available: int, pacer: Pacer) -> None:
-        max_count = max(1, pacer.request_bytes // self.buffer.manifest.chunk_size)
-        if max_count == 1:  # In a fixed order, peers that exchange chunks soon all request the same ones.
+        offsets = self.buffer.manifest.chunk_offsets
+        if pacer.request_bytes < 2 * offsets[-1] // self.buffer.all_chunks.bit_count():
+            # With one chunk per request in a fixed order, peers that exchange chunks soon all request the same ones.
             self._first_chunk = self._context.rng.choice(list_bits(available))
         preferred = available >> self._first_chunk << self._first_chunk or available
         first = (preferred & -preferred).bit_length() - 1
         count = 1
-        while count < max_count and available >> first + count & 1:
+        while (
+            available >> first + count & 1
+            and offsets[first + count + 1] - offsets[first] <= pacer.request_bytes
+        ):
             count += 1
         # Its sources keep a delta in memory for a slow reader.
         is_behind = self.is_behind or (

@@ -136,15 +136,14 @@ class ImportPolicy:
         self.lacks_fast_source = False
         """Whether find_new_source has failed, so that the avoided peers may be the only fast sources (promise P4)."""
         heartbeat_interval = settings.catch_up_heartbeat_interval
-        self.step_seconds = (
-            heartbeat_interval + 4 * target.manifest.chunk_size / member.downlink_bytes_per_second
-        )
+        chunk_size = max(target.manifest.chunk_sizes, default=target.manifest.chunk_size)
+        self.step_seconds = heartbeat_interval + 4 * chunk_size / member.downlink_bytes_per_second
         self._site_delta_chunks = 0
         awaits_site_links = is_catch_up and len(self._site_peers) > 1
         self._first_delay = CATCH_UP_DELAY_HEARTBEATS * heartbeat_interval * awaits_site_links
         self._downlink_rate = member.downlink_bytes_per_second
-        self._fast_rate = min(self._downlink_rate, target.manifest.size / FAST_SOURCE_SECONDS)
-        self._chunk_count = len(target.manifest.chunk_digests)
+        self._fast_rate = min(self._downlink_rate, target.manifest.encoded_size / FAST_SOURCE_SECONDS)
+        self._chunk_count = target.manifest.nonempty_chunks.bit_count()
         self._live_peers = target.live_peers
         self._dial_delay = CATCH_UP_DELAY_HEARTBEATS * heartbeat_interval
         self._supplied_time = math.inf

@@ -1,12 +1,14 @@
 """A model or a delta in memory that fills with verified chunks."""
 
+import bisect
+from itertools import pairwise
 from typing import Annotated
 
 import msgspec
 import numpy as np
 
 from hubfleet.ledger.record import ModelManifest, RoundNumber
-from hubfleet.runtime.buffers import Buffer, compute_block_digests
+from hubfleet.runtime.buffers import Buffer, compute_digest
 from hubfleet.transport.channel import Message
 from hubfleet.transport.network import MAX_PAYLOAD_BYTES
 
@@ -24,6 +26,8 @@ class ReadModel(Message, frozen=True):
     is_behind: bool = False
     """The sender may need several rounds for this model, so the receiver goes on offering it."""
     is_delta: bool = False
+    first_chunk: int = 0
+    """The chunk at offset of a delta. A hub knows only the sizes of its own encoded chunks."""
 
 
 class ModelBuffer:
@@ -31,10 +35,10 @@ class ModelBuffer:
         """model, if given, is the complete and verified file."""
         self.manifest = manifest
         self.is_delta = is_delta
-        self.all_chunks = (1 << len(manifest.chunk_digests)) - 1
+        self.all_chunks = manifest.nonempty_chunks
         self.chunks = 0 if model is None else self.all_chunks
         """Bitmap of the chunks that are present."""
-        self.data = np.empty(manifest.size, np.uint8).data if model is None else memoryview(model)
+        self.data = np.empty(manifest.encoded_size, np.uint8).data if model is None else memoryview(model)
 
     @property
     def is_complete(self) -> bool:
@@ -43,15 +47,20 @@ class ModelBuffer:
     def build_request(
         self, round_number: int, first: int, count: int, is_catch_up: bool = False, is_behind: bool = False
     ) -> ReadModel:
-        manifest = self.manifest
-        offset = first * manifest.chunk_size
-        size = min(count * manifest.chunk_size, manifest.size - offset)
-        return ReadModel(round_number, manifest.sha256, offset, size, is_catch_up, is_behind, self.is_delta)
+        offset, stop = self.manifest.chunk_offsets[first], self.manifest.chunk_offsets[first + count]
+        sha256 = self.manifest.sha256
+        return ReadModel(
+            round_number, sha256, offset, stop - offset, is_catch_up, is_behind, self.is_delta, first
+        )
+
+    def get_chunk(self, index: int) -> Buffer:
+        return self.data[self.manifest.chunk_offsets[index] : self.manifest.chunk_offsets[index + 1]]
 
     def _get_chunks(self, request: ReadModel) -> int:
-        first = request.offset // self.manifest.chunk_size
-        last = (request.offset + request.size - 1) // self.manifest.chunk_size
-        return (1 << last + 1) - (1 << first) if last < len(self.manifest.chunk_digests) else -1
+        offsets = self.manifest.chunk_offsets
+        first = bisect.bisect_right(offsets, request.offset) - 1
+        stop = bisect.bisect_left(offsets, request.offset + request.size)
+        return (1 << stop) - (1 << first) & self.all_chunks if stop < len(offsets) else -1
 
     def read(self, request: ReadModel) -> Buffer | None:
         """Return the requested bytes if they are all present."""
@@ -61,11 +70,12 @@ class ModelBuffer:
 
     def write(self, request: ReadModel, data: Buffer) -> bool:
         """Store the answer to a request from build_request. Return False if its hashes are wrong."""
-        manifest = self.manifest
-        first = request.offset // manifest.chunk_size
-        digests = tuple(compute_block_digests(data, manifest.chunk_size))
-        if len(data) != request.size or digests != manifest.chunk_digests[first : first + len(digests)]:
+        manifest, chunks, view = self.manifest, self._get_chunks(request), memoryview(data)
+        indices = slice(request.first_chunk, chunks.bit_length())
+        offsets = [item - request.offset for item in manifest.chunk_offsets[indices.start : indices.stop + 1]]
+        digests = tuple(compute_digest(view[start:stop]) for start, stop in pairwise(offsets))
+        if len(data) != request.size or digests != manifest.chunk_digests[indices]:
             return False
         self.data[request.offset : request.offset + request.size] = data
-        self.chunks |= self._get_chunks(request)
+        self.chunks |= chunks
         return True

@@ -1,9 +1,14 @@
 """Adds a delta to the parent model, and checks the result."""
 
 import math
+from contextlib import suppress
+
+import numpy as np
 
 from hubfleet.codec.checksum import ChecksumCalculator
+from hubfleet.codec.chunks import ChunkCodec, CorruptChunkError
 from hubfleet.codec.recomputation import is_correct_model
+from hubfleet.dissemination.model_buffer import ModelBuffer
 from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.record import USUAL_CHUNK_BYTES, ModelManifest
 from hubfleet.model.layout import Layout
@@ -19,7 +24,21 @@ def is_valid_delta(calculator: ChecksumCalculator, delta: ModelManifest | None) 
     """Return whether delta, which another peer has sent, describes a vector of this layout."""
     size, chunk_size = calculator.layout.vector_size, calculator.chunk_size
     expected = size, chunk_size, math.ceil(size / chunk_size)
-    return delta is not None and (delta.size, delta.chunk_size, len(delta.chunk_digests)) == expected
+    if delta is None or (delta.size, delta.chunk_size, len(delta.chunk_digests)) != expected:
+        return False
+    sizes = delta.chunk_sizes
+    return not sizes or (len(sizes) == len(delta.chunk_digests) and max(sizes) <= chunk_size)
+
+
+def decode_delta(codec: ChunkCodec, delta: ModelBuffer) -> Buffer:
+    """Return the vector. A chunk that cannot be decoded becomes NaN, which no checksum accepts."""
+    if not delta.manifest.chunk_sizes:
+        return delta.data
+    vector = np.full(delta.manifest.size, 0xFF, np.uint8).data
+    for index, offset in enumerate(range(0, len(vector), codec.chunk_size)):
+        with suppress(CorruptChunkError):
+            vector[offset : offset + codec.chunk_size] = codec.decode(index, delta.get_chunk(index))
+    return vector
 
 
 def find_wrong_chunks(calculator: ChecksumCalculator, candidate: CandidateDelta, delta: Buffer) -> int:

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from functools import cached_property
 from typing import Self
 
+from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.record import EncodedRecord, ModelManifest
 from hubfleet.overlay.plan import split_into_shards
 
@@ -36,10 +37,9 @@ class Target:
         return {hub: (1 << shard.stop) - (1 << shard.start) for hub, shard in shards.items()}
 
     def count_missing_bytes(self, chunks: int) -> int:
-        """Return the size of what the bitmap chunks lacks. A shorter last chunk may count as a whole one."""
-        manifest = self.manifest
-        missing_count = ((1 << len(manifest.chunk_digests)) - 1 & ~chunks).bit_count()
-        return min(manifest.size, missing_count * manifest.chunk_size)
+        """Return the size of the encoded chunks that the bitmap chunks lacks."""
+        offsets, missing = self.manifest.chunk_offsets, list_bits(self.manifest.nonempty_chunks & ~chunks)
+        return sum(offsets[index + 1] - offsets[index] for index in missing)
 
     @property
     def key(self) -> tuple[int, bytes]:

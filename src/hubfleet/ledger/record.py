@@ -6,11 +6,12 @@ import re
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import accumulate
 from typing import Annotated, Self, TypeAlias
 
 import msgspec
 
-from hubfleet.ledger.bitmap import decode_bitmap
+from hubfleet.ledger.bitmap import decode_bitmap, make_bitmap
 from hubfleet.ledger.change import SignedChange
 from hubfleet.ledger.roster import PeerId
 from hubfleet.ledger.settled_lists import SettledLists
@@ -101,13 +102,15 @@ def compute_chunk_size(model_size: int) -> int:
     return min(MAX_CHUNK_BYTES, max(MIN_CHUNK_BYTES, chunk_size))
 
 
-class ModelManifest(msgspec.Struct, frozen=True):
+class ModelManifest(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
     """Identifies a safetensors file or a delta, and verifies each chunk of it."""
 
     sha256: bytes
     size: int
     chunk_size: Annotated[int, msgspec.Meta(ge=1)]
     chunk_digests: tuple[Digest, ...]
+    chunk_sizes: tuple[Annotated[int, msgspec.Meta(ge=0)], ...] = ()
+    """Of the encoded chunks of a delta, or empty if all are raw. size and chunk_size count decoded bytes."""
 
     @classmethod
     def from_model(cls, model: Buffer, chunk_size: int | None = None) -> Self:
@@ -116,9 +119,32 @@ class ModelManifest(msgspec.Struct, frozen=True):
         return cls(hashlib.sha256(model).digest(), len(model), chunk_size, digests)
 
     @classmethod
-    def from_chunk_digests(cls, size: int, chunk_size: int, digests: tuple[bytes, ...]) -> Self:
+    def from_chunk_digests(
+        cls, size: int, chunk_size: int, digests: tuple[bytes, ...], chunk_sizes: tuple[int, ...] = ()
+    ) -> Self:
         """Describe a delta. No peer has all of it yet, so a digest of digests stands in for its SHA-256."""
-        return cls(compute_digest(b"".join(digests)), size, chunk_size, digests)
+        is_raw = sum(chunk_sizes) == size
+        return cls(
+            compute_digest(b"".join(digests)), size, chunk_size, digests, () if is_raw else chunk_sizes
+        )
+
+    @cached_property
+    def chunk_offsets(self) -> list[int]:
+        """The offset of each encoded chunk, and then encoded_size."""
+        if self.chunk_sizes:
+            return list(accumulate(self.chunk_sizes, initial=0))
+        return [*range(0, self.size, self.chunk_size), self.size]
+
+    @property
+    def encoded_size(self) -> int:
+        return sum(self.chunk_sizes) if self.chunk_sizes else self.size
+
+    @cached_property
+    def nonempty_chunks(self) -> int:
+        """The bitmap of the chunks that a download requests. An empty chunk of a delta is all-zero."""
+        if self.chunk_sizes:
+            return make_bitmap(index for index, size in enumerate(self.chunk_sizes) if size)
+        return (1 << len(self.chunk_digests)) - 1
 
     def matches(self, model: Buffer) -> bool:
         return tuple(compute_block_digests(model, self.chunk_size)) == self.chunk_digests

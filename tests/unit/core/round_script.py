@@ -175,9 +175,8 @@ class RoundScript:
             request = self.shard_requests.pop(hub)
             terms = repr([terms for _, terms in request.groups]).encode()
             chunks = range(request.first_chunk, request.first_chunk + request.chunk_count)
-            self.round.on_shard(
-                hub, Shard(tuple(compute_digest(terms + bytes([i])) for i in chunks)), self.now
-            )
+            digests = tuple(compute_digest(terms + bytes([i])) for i in chunks)
+            self.round.on_shard(hub, Shard(digests, (1,) * len(chunks)), self.now)
         self.advance()
 
     def fail_shard(self, hub, failed_shard_owner=None):
