@@ -191,3 +191,65 @@ def test_follow_prints_each_round_once_across_a_restart(create_workload):
             process.kill()
     views = [json.loads(line) for line in lines]
     assert [(view["round"], view["evaluated_round"]) for view in views] == [(n, n - 1) for n in range(1, 7)]
+
+
+def list_stored_rounds(fleet, pattern):
+    paths = (path for name in fleet.names for path in fleet.stores[name].path.glob(f"*/{pattern}"))
+    return {int(path.name[:10]) for path in paths}
+
+
+def test_retention_keeps_pins_multiples_and_all_records(create_workload):
+    workload = create_workload(peer_count=11, keep_rounds=4, keep_every=5)
+    fleet, client = workload.fleet, workload.fleet.clients[workload.fleet.names[0]]
+    pinned_round = workload.run_rounds(2)
+    commit(fleet, "model", "pin", pinned_round)
+    workload.run_rounds(12)
+
+    def has_only_retained_rounds():
+        latest_round = workload.wait_for_round(0, *fleet.names)
+        expected = {pinned_round, *range(0, latest_round, 5), *range(latest_round - 3, latest_round + 1)}
+        has_symbols = list_stored_rounds(fleet, "*.symbols") == expected
+        return has_symbols and list_stored_rounds(fleet, "*.safetensors") == expected
+
+    wait_until(has_only_retained_rounds, "the other models and symbols are deleted")
+    views = parse_lines(run_through_peer(fleet, fleet.names[1], "rounds", "--first-round", 0, "--json"))
+    assert [view["round"] for view in views[:14]] == list(range(14))
+    assert len(views[7]["updates"]) == 11
+    assert client.get_model_file(pinned_round) and client.get_model_file(5)
+    assert run_through_peer(fleet, fleet.names[0], "audit").returncode == 0
+    assert_refused(
+        run_as_admin(fleet, fleet.names[0], "members", "update", "--keep-rounds", 0), "--keep-every"
+    )
+
+    commit(fleet, "members", "update", "--keep-rounds", 0, "--keep-every", 0)
+    assert_refused(run_as_admin(fleet, fleet.names[0], "model", "pin", 7), "--keep-rounds")
+    commit(fleet, "model", "unpin")
+    wait_until(
+        lambda: pinned_round not in list_stored_rounds(fleet, "*.safetensors"), "the former pin expires"
+    )
+
+
+def test_pause_defers_updates_and_commits_empty_rounds(create_workload):
+    workload = create_workload(collect_timeout=1.5, max_staleness=2)
+    fleet, name, wiped = workload.fleet, workload.fleet.names[0], workload.fleet.names[-1]
+    client = fleet.clients[name]
+    workload.run_rounds(2)
+    pause_round = commit(fleet, "pause")
+    assert commit(fleet, "pause") is None
+    workload.wait_for_round(pause_round, *fleet.names)
+    update_ids = [workload.submit_update(item, workload.wait_for_round(0, item)) for item in fleet.names[:-1]]
+
+    fleet.kill(wiped)
+    fleet.stores[wiped].wipe()
+    fleet.start(wiped)
+    workload.wait_until_voting(wiped)
+    workload.wait_for_round(pause_round + 6, name)
+    wait_until(
+        lambda: client.get_health().summary.startswith("healthy: the fleet is paused"), "a healthy pause"
+    )
+    assert {client.get_update_status(update_id).state for update_id in update_ids} == {"deferred"}
+
+    resume_round = commit(fleet, "resume")
+    views = workload.verify_history()
+    assert len({view.model_hash for view in views[pause_round : resume_round + 1]}) == 1
+    assert not any(view.updates for view in views[pause_round + 1 : resume_round + 1])

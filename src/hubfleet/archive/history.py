@@ -108,10 +108,18 @@ class History:
             raise RefusedError(f"the two peers have different histories up to round {branch.round}")
 
     def is_pruned(self, round_number: int) -> bool:
-        return round_number < self._context.roster.pruned_round_count
+        """The retention settings spare the held round, on which a peer that lags still trains."""
+        if round_number == self._disseminator.held_round:
+            return round_number < self._context.roster.pruned_round_count
+        return self._context.ledger.is_pruned(round_number)
 
     def check_retained(self, round_number: int) -> None:
+        self._check_listed(round_number)
         if self.is_pruned(round_number):
+            raise PrunedError(f"the model of round {round_number} was pruned by the setting --keep-rounds")
+
+    def _check_listed(self, round_number: int) -> None:
+        if round_number < self._context.roster.pruned_round_count:
             raise PrunedError(
                 f"round {round_number} was pruned by an operator; "
                 f"the oldest round is {self._context.roster.pruned_round_count}"
@@ -140,7 +148,7 @@ class History:
 
     async def fetch_commit(self, round_number: int) -> Commit:
         """Return a round that is known to be committed. Raises PrunedError or UnavailableError."""
-        self.check_retained(round_number)
+        self._check_listed(round_number)
         return await self.fetch_record(round_number)
 
     async def fetch_record(self, round_number: int, hints: Sequence[int] = ()) -> Commit:

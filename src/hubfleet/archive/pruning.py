@@ -59,7 +59,9 @@ class Pruner:
         context.messenger.subscribe(PruneOrder, self._accept_order)
 
     async def run(self) -> None:
-        await run_concurrently([self._remove_pruned_rounds(), self._free_working_space()])
+        await run_concurrently(
+            [self._remove_pruned_rounds(), self._remove_expired_models(), self._free_working_space()]
+        )
 
     def is_released(self, round_number: int) -> bool:
         """Return whether an operator has released the round, so that no copy of it may be made."""
@@ -139,6 +141,24 @@ class Pruner:
             if rounds:
                 logger.info("deleted %d pruned rounds below round %d", len(rounds), model_limit)
                 await self._space.measure_space()
+
+    def _is_expired(self, round_number: int) -> bool:
+        """A slow peer may finish its download, or rounds could expire faster than it catches up (promise P4)."""
+        return (
+            round_number < min(self._disseminator.held_round, self._store.get_published_round())
+            and bool(self._store.list_models(round_number))
+            and self._context.ledger.is_pruned(round_number)
+            and not self._disseminator.server.is_being_served(round_number)
+        )
+
+    async def _remove_expired_models(self) -> None:
+        """Apply keep_rounds to archive/. The copies in rounds/ are deleted once their records are archived."""
+        context = self._context
+        while True:
+            await self._disseminator.held_changed.wait_until(lambda: context.ledger.expiries)
+            for round_number in list(filter(self._is_expired, self._store.archived_rounds)):
+                await self.remove_round(round_number, self._is_expired, keeps_record=True)
+            await self._disseminator.held_changed.wait(self._disseminator.server.retention_seconds)
 
     async def _free_working_space(self) -> None:
         """Delete the oldest models of a pending prune, and only as many as its commit needs.

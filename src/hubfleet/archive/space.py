@@ -182,6 +182,10 @@ class ArchiveSpace:
             count_rounds_until_full(context.roster, size, round_bytes, self._vector_size, share + extra_share)
             for size, extra_share in limits
         )
+        if (keep_rounds := context.settings.keep_rounds) and round_count > keep_rounds - context.ledger.round:
+            if not (keep_every := context.settings.keep_every):
+                return DiskForecast()
+            round_count *= keep_every
         round_seconds = context.settings.round_period
         if not round_seconds and (first := self._first_commit) and context.ledger.round > first[1]:
             round_seconds = (get_time() - first[0]) / (context.ledger.round - first[1])

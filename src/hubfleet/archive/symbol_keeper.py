@@ -65,7 +65,7 @@ class SymbolKeeper:
         """A disk below its reserve takes no symbols, so they never use the working space."""
         return (
             needs_refresh(self._symbols.get_count(round_number), self._get_member_count())
-            and round_number >= self._context.roster.pruned_round_count
+            and not self._context.ledger.is_pruned(round_number)
             and not self._archive.space.state.is_low
         )
 
@@ -93,7 +93,7 @@ class SymbolKeeper:
         while True:
             held_round = disseminator.held_round
             try:
-                await self._symbols.prune(context.roster.pruned_round_count)
+                await self._symbols.prune(context.ledger)
             except OSError as error:
                 logger.warning("cannot remove pruned symbols: %s", error)
             rounds = {*self._store.recent_rounds, *range(held_round + 1 - RECENT_ROUND_COUNT, held_round + 1)}

@@ -11,6 +11,7 @@ from hubfleet.archive.erasure_code import encode_symbols
 from hubfleet.context import PeerContext
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.bitmap import encode_bitmap
+from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Commit, Digest
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.storage.durable import (
@@ -142,18 +143,21 @@ class SymbolStore:
                     logger.warning("cannot verify the symbols of round %d: %s", round_number, error)
                     self._suspect_rounds.add(round_number)
 
-    async def prune(self, round_count: int) -> None:
-        """Delete the files of the rounds below round_count. Raises OSError."""
+    async def prune(self, ledger: Ledger) -> None:
+        """Delete the files of the rounds that ledger has pruned. Raises OSError."""
+        round_count = ledger.roster.pruned_round_count
 
         def remove_files() -> None:
             for round_number, symbol_count in self._list_files():
-                if round_number < round_count:
+                if ledger.is_pruned(round_number):
                     self._disk.remove(_format_path(round_number, symbol_count))
 
-        if round_count > self._pruned_round_count:
+        if round_count > self._pruned_round_count or (
+            ledger.expiries and any(map(ledger.is_pruned, self.file_counts))
+        ):
             async with self._lock:
                 await self._disk.run(remove_files)
                 self._pruned_round_count = round_count
                 self.file_counts = {
-                    key: count for key, count in self.file_counts.items() if key >= round_count
+                    key: count for key, count in self.file_counts.items() if not ledger.is_pruned(key)
                 }

@@ -13,6 +13,8 @@ from hubfleet.api.monitoring.diagnosis import format_count
 from hubfleet.cli.common import (
     AcknowledgementOption,
     JsonOption,
+    KeepEveryOption,
+    KeepRoundsOption,
     MaxUpdateNormOption,
     PrecisionOption,
     TrainerOption,
@@ -76,6 +78,8 @@ def run_local_fleet(
     acknowledgement: AcknowledgementOption = None,
     max_update_norm: MaxUpdateNormOption = None,
     precision: PrecisionOption = None,
+    keep_rounds: KeepRoundsOption = None,
+    keep_every: KeepEveryOption = None,
     seed: Annotated[int | None, typer.Option(min=0, help="Seed of the initial model. [default: 0]")] = None,
     as_json: JsonOption = False,
 ) -> None:

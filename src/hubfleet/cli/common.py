@@ -37,6 +37,13 @@ PrecisionOption: TypeAlias = Annotated[
 UpdateLimitsOption: TypeAlias = Annotated[
     bool | None, typer.Option(help="Cap mistaken sample counts, and scale down oversized updates.")
 ]
+KeepRoundsOption: TypeAlias = Annotated[
+    int | None,
+    typer.Option(metavar="N", help="Keep the models of the last N rounds. 0, the default, is all."),
+]
+KeepEveryOption: TypeAlias = Annotated[
+    int | None, typer.Option(metavar="K", help="With --keep-rounds, also keep every K-th round. 0 is none.")
+]
 MaxUpdateNormOption: TypeAlias = Annotated[
     float | None,
     typer.Option(

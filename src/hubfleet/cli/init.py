@@ -7,6 +7,8 @@ import typer
 
 from hubfleet.cli.common import (
     AcknowledgementOption,
+    KeepEveryOption,
+    KeepRoundsOption,
     MaxUpdateNormOption,
     PrecisionOption,
     UpdateLimitsOption,
@@ -57,6 +59,8 @@ def init_fleet(
     acknowledgement: AcknowledgementOption = None,
     max_update_norm: MaxUpdateNormOption = None,
     precision: PrecisionOption = None,
+    keep_rounds: KeepRoundsOption = None,
+    keep_every: KeepEveryOption = None,
     statistics: StatisticsOption = None,
 ) -> None:
     """Create a fleet's credentials and one directory to copy to each box."""
@@ -70,6 +74,8 @@ def init_fleet(
         acknowledgement=acknowledgement or _DEFAULTS.acknowledgement,
         precision=precision or _DEFAULTS.precision,
         max_update_norm=max_update_norm or _DEFAULTS.max_update_norm,
+        keep_rounds=keep_rounds or _DEFAULTS.keep_rounds,
+        keep_every=keep_every or _DEFAULTS.keep_every,
     )
     rows = read_inventory(inventory)
     roster = build_roster(rows, settings)

@@ -18,6 +18,8 @@ from hubfleet.cli.common import (
     PEER_DIRECTORY_VARIABLE,
     AcknowledgementOption,
     JsonOption,
+    KeepEveryOption,
+    KeepRoundsOption,
     MaxUpdateNormOption,
     PeerDirectoryOption,
     PrecisionOption,
@@ -112,6 +114,8 @@ def list_members(
         "acknowledgement": "site",
         "max_update_norm": "none",
         "precision": "exact",
+        "keep_rounds": "all",
+        "keep_every": "none",
     }
     settings = [
         (name, unset_values[name] if value is msgspec.UNSET else value)
@@ -202,6 +206,8 @@ def update_members(
     acknowledgement: AcknowledgementOption = None,
     max_update_norm: MaxUpdateNormOption = None,
     precision: PrecisionOption = None,
+    keep_rounds: KeepRoundsOption = None,
+    keep_every: KeepEveryOption = None,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     as_json: JsonOption = False,
 ) -> None:

@@ -40,6 +40,8 @@ class FleetOptions(msgspec.Struct, frozen=True):
     acknowledgement: Acknowledgement = Acknowledgement.SITE
     max_update_norm: float = 0.0
     precision: Precision = Precision.EXACT
+    keep_rounds: int = 0
+    keep_every: int = 0
 
 
 @dataclass(frozen=True)
@@ -118,6 +120,8 @@ def _provision_fleet(directory: Path, given_options: Mapping[str, Any], resource
         acknowledgement=options.acknowledgement,
         precision=options.precision,
         max_update_norm=options.max_update_norm or msgspec.UNSET,
+        keep_rounds=options.keep_rounds or msgspec.UNSET,
+        keep_every=options.keep_every or msgspec.UNSET,
     )
     create_fleet(rows, model, settings, directory)
     (directory / OPTIONS_FILE_NAME).write_bytes(msgspec.json.format(msgspec.json.encode(options)) + b"\n")

@@ -12,6 +12,7 @@ from hubfleet.ledger.roster import (
     ALL_SITES,
     MIN_QUORUM_SIZE,
     Config,
+    Expiry,
     FormerMember,
     Member,
     PeerId,
@@ -108,6 +109,10 @@ def merge_pins(pins: dict[str, int], changed: Mapping[str, int | None]) -> dict[
     return {site: number for site, number in sorted(merged.items()) if number is not None}
 
 
+def is_expired(round_number: int, expiries: Sequence[Expiry], pins: Mapping[str, int]) -> bool:
+    return any(expiry.includes(round_number) for expiry in expiries) and round_number not in pins.values()
+
+
 def count_valid_rounds(settings: Settings) -> int:
     """Return for how many rounds after its signing a change can commit."""
     return max(
@@ -196,6 +201,7 @@ class _Draft:
         self._extended_rounds = roster.extended_rounds
         self._replacement_rounds = roster.replacement_rounds
         self._pins = roster.pins
+        self._expiries = roster.expiries
         self._config = roster.config
         self._is_paused = roster.is_paused
         self._signing_keys = roster.signing_keys
@@ -243,7 +249,9 @@ class _Draft:
             self._extended_rounds += (round_number + 1,)
         if change.replacement:
             self._replacement_rounds += (round_number,)
-        self._settings = change.settings or self._settings
+        old, self._settings = self._settings, change.settings or self._settings
+        if (old.keep_rounds, old.keep_every) != (self._settings.keep_rounds, self._settings.keep_every):
+            self._expiries += old.list_expiries(round_number - 1)
         self._versions.append(VersionParameters(round_number + 1, id_count, self._settings.max_staleness))
 
     def _apply_controls(self, change: Change, round_number: int) -> None:
@@ -252,12 +260,16 @@ class _Draft:
         for number in change.pins.values():
             if number is not None and number >= round_number:
                 raise ValueError(f"round {number} is not committed: the latest is {round_number - 1}")
-            if number is not None and number < self._pruned_round_count:
+            if number is not None and self._is_pruned(number, round_number - 1):
                 raise ValueError(f"round {number} was pruned")
         self._pins = merge_pins(self._pins, change.pins)
         self._config = self._config if change.config is None else change.config
         self._is_paused = self._is_paused if change.is_paused is None else change.is_paused
         self._signing_keys = self._signing_keys if change.signing_keys is None else change.signing_keys
+
+    def _is_pruned(self, round_number: int, latest_round: int) -> bool:
+        expiries = self._expiries + self._settings.list_expiries(latest_round)
+        return round_number < self._pruned_round_count or is_expired(round_number, expiries, self._pins)
 
     def _check_enrolled(self, peer_id: int) -> None:
         if peer_id not in self._members:
@@ -276,6 +288,7 @@ class _Draft:
             kept_record_count=self._kept_record_count,
             extended_rounds=self._extended_rounds,
             pins=self._pins,
+            expiries=self._expiries,
             config=self._config,
             is_paused=self._is_paused,
             signing_keys=self._signing_keys,

@@ -11,12 +11,18 @@ from typing import Self
 
 from hubfleet.ledger.ancestry import Ancestry
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap
-from hubfleet.ledger.change import CommittedChange, SignedChange, apply_changes, apply_legacy_changes
+from hubfleet.ledger.change import (
+    CommittedChange,
+    SignedChange,
+    apply_changes,
+    apply_legacy_changes,
+    is_expired,
+)
 from hubfleet.ledger.epoch import FIRST_EPOCH, Epoch
 from hubfleet.ledger.genesis import Checkpoint, Genesis
 from hubfleet.ledger.record import Adjustment, Batch, Commit, EncodedRecord, ModelManifest, Record, Rejection
 from hubfleet.ledger.replacement import ModelFormat, Replacement
-from hubfleet.ledger.roster import ALL_SITES, Config, Roster
+from hubfleet.ledger.roster import ALL_SITES, Config, Expiry, Roster
 from hubfleet.ledger.settled import SettledKeys
 from hubfleet.ledger.size_history import SizeHistory
 from hubfleet.ledger.snapshot import Snapshot, StoredCommit
@@ -150,6 +156,17 @@ class Ledger:
         if replacement := self.find_replacement(last_round):
             return replacement.format
         return ModelFormat(genesis.model_header, genesis.statistics, genesis.ties)
+
+    @cached_property
+    def expiries(self) -> tuple[Expiry, ...]:
+        return self.roster.expiries + self.roster.settings.list_expiries(self.round)
+
+    def is_pruned(self, round_number: int) -> bool:
+        """Return whether a prune or the retention settings have released the model of round_number, for good."""
+        roster = self.roster
+        return round_number < roster.pruned_round_count or is_expired(
+            round_number, self.expiries, roster.pins
+        )
 
     def find_config(self, base_round: int, site: str) -> Config:
         """Return the values of site as they were after base_round."""

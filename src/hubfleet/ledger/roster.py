@@ -75,6 +75,18 @@ class Member(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return min(self.uplink_bytes_per_second, self.downlink_bytes_per_second)
 
 
+class Expiry(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The rounds below stop_round lose their models, except for the pinned ones and the multiples of keep_every."""
+
+    stop_round: int
+    keep_every: int
+
+    def includes(self, round_number: int) -> bool:
+        return round_number < self.stop_round and not (
+            self.keep_every and round_number % self.keep_every == 0
+        )
+
+
 class Settings(msgspec.Struct, frozen=True):
     """Fleet-wide settings. Times are in seconds, and every protocol timeout follows heartbeat_interval."""
 
@@ -93,6 +105,15 @@ class Settings(msgspec.Struct, frozen=True):
     precision: Precision | msgspec.UnsetType = msgspec.UNSET
     """Unset means EXACT. COMPACT moves about a tenth of the bytes. It is off by default because it changes the
     result; turn it on where `init` recommends it for the links. See journal/chunk-format.md."""
+    keep_rounds: int | msgspec.UnsetType = msgspec.UNSET
+    """Only this many of the newest rounds keep their models. Unset means all."""
+    keep_every: int | msgspec.UnsetType = msgspec.UNSET
+    """The multiples of this number keep their models despite keep_rounds."""
+
+    def list_expiries(self, latest_round: int) -> tuple[Expiry, ...]:
+        if not self.keep_rounds:
+            return ()
+        return (Expiry(latest_round + 1 - self.keep_rounds, self.keep_every or 0),)
 
     @property
     def is_compact(self) -> bool:
@@ -188,6 +209,9 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
     @property
     def last_replacement_round(self) -> int:
         return self.replacement_rounds[-1] if self.replacement_rounds else 0
+
+    expiries: tuple[Expiry, ...] = ()
+    """Those of earlier values of keep_rounds and keep_every, so that a new value revives no round."""
 
     def find_pinned_round(self, site: str) -> int | None:
         return self.pins.get(site, self.pins.get(ALL_SITES))

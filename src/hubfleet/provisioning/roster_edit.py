@@ -84,9 +84,9 @@ class RosterEdit:
         self._site_values[site].update({key: item for key, item in values.items() if item is not None})
 
     def update_settings(self, **values: object) -> None:
-        """None keeps a setting, and a hub_count or max_update_norm of 0 restores the default."""
+        """None keeps a setting, and 0 restores the default of those that have no value by default."""
         given = {name: value for name, value in values.items() if value is not None}
-        for name in ("hub_count", "max_update_norm"):
+        for name in ("hub_count", "max_update_norm", "keep_rounds", "keep_every"):
             if given.get(name) == 0:
                 given[name] = getattr(Settings(), name)
         self.settings = msgspec.structs.replace(self.settings, **given)
@@ -107,7 +107,10 @@ class RosterEdit:
         settings = Settings(
             **{key: item for key, item in values if item != getattr(self.roster.settings, key)}
         )
-        settings = msgspec.structs.replace(settings, acknowledgement=self.settings.acknowledgement)
+        related_names = "acknowledgement", "keep_rounds", "keep_every"  # Each is validated with other values.
+        settings = msgspec.structs.replace(
+            settings, **{name: getattr(self.settings, name) for name in related_names}
+        )
         max_staleness = (self.settings if self.added else settings).max_staleness
         validate_max_staleness(max_staleness, self.roster.id_count + len(self.added))
         members = [

@@ -21,6 +21,7 @@ from hubfleet.transport.network import MAX_HEADER_BYTES
 
 CATCH_UP_SECONDS = 60.0
 """Promise P4."""
+MAX_KEPT_ROUND_COUNT = 10**9
 MAX_ROUND_SECONDS = 540.0
 """From this round_period or collect_timeout on, a round has no latest close, which promise P5 needs."""
 MAX_NAME_LENGTH = 63
@@ -188,6 +189,11 @@ def validate_settings(settings: Settings, peer_count: int) -> None:
         )
     if (norm := settings.max_update_norm) and not (math.isfinite(norm) and norm > 0):
         raise ConfigurationError(f"--max-update-norm must be finite and at least 0, not {norm:g}")
+    for option, count in (("--keep-rounds", settings.keep_rounds), ("--keep-every", settings.keep_every)):
+        if count and not 0 < count <= MAX_KEPT_ROUND_COUNT:
+            raise ConfigurationError(f"{option} must be from 0 to {MAX_KEPT_ROUND_COUNT}, not {count}")
+    if settings.keep_every and not settings.keep_rounds:
+        raise ConfigurationError("--keep-every needs --keep-rounds, without which all rounds are kept")
     validate_max_staleness(settings.max_staleness, peer_count)
 
 

@@ -158,9 +158,9 @@ def _select_continuing_rounds(rounds: Sequence[int], peer_id: int, fork: ForkPla
     return rounds
 
 
-def list_kept_records(ledger: Ledger) -> range:
+def list_kept_records(ledger: Ledger) -> list[int]:
     """Return the pruned rounds whose records stay."""
-    return range(ledger.roster.oldest_record_round, ledger.roster.pruned_round_count)
+    return list(filter(ledger.is_pruned, range(ledger.roster.oldest_record_round, ledger.round)))
 
 
 def create_plan(

@@ -84,7 +84,7 @@ class RoundLog:
                 round_number
             )
             is_due = self._retry_times.get(round_number, -math.inf) <= get_time()
-            if components.history.is_pruned(round_number):
+            if round_number < self._context.roster.pruned_round_count:
                 return
             if round_number in self._summaries or not is_available or not is_due:
                 continue
