@@ -21,6 +21,7 @@ from hubfleet.api.client.client import Client
 from hubfleet.cluster.local_fleet import LocalFleet, open_local_fleet
 from hubfleet.cluster.processes import ProcessGroup
 from hubfleet.errors import HubfleetError
+from hubfleet.ledger.roster import Precision
 from hubfleet.model.files import decode_file
 from hubfleet.provisioning.peer_directory import PeerDirectory
 from hubfleet.service.signals import raise_interrupt_on_signal
@@ -79,8 +80,11 @@ def run_benchmark(arguments: argparse.Namespace, fleet: LocalFleet) -> dict[str,
 
     timelines = read_timelines(event_directory)
     verify_agreement(views, timelines)
-    max_error = verify_rounds(
-        views, lambda number: (model_directory / str(number)).read_bytes(), arguments.seed
+    round_errors = verify_rounds(
+        views,
+        lambda number: (model_directory / str(number)).read_bytes(),
+        arguments.seed,
+        arguments.precision,
     )
     sites = {name: PeerDirectory(path).config.site for name, path in fleet.peer_directories.items()}
     return {
@@ -90,12 +94,15 @@ def run_benchmark(arguments: argparse.Namespace, fleet: LocalFleet) -> dict[str,
         "rounds": arguments.rounds,
         "warmup_rounds": arguments.warmup_rounds,
         "seed": arguments.seed,
+        "precision": arguments.precision,
         "cores": len(os.sched_getaffinity(0)),
         "first_round_seconds": round(compute_end_time(timelines, 1) - start_time, 3),
         **summarize_rounds(timelines, views[arguments.warmup_rounds + 1 :], sites),
         "pss_mib_per_peer": summarize_values(pss_mib, 1),
         "verified_round_count": last_round,
-        "max_weight_error": max_error,
+        "max_weight_error": max(errors.max_error for errors in round_errors),
+        "max_error_over_change": round(max(errors.error_over_change for errors in round_errors), 4),
+        "max_bound_over_change": round(max(errors.bound_over_change for errors in round_errors), 4),
     }
 
 
@@ -171,6 +178,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     for name, default, _, description in integer_options:
         parser.add_argument(f"--{name}", type=int, default=default, help=f"{description} (%(default)s)")
+    parser.add_argument("--precision", type=Precision, choices=list(Precision), default=Precision.EXACT)
     parser.add_argument("--hub-count", type=int, help="hubs per round (by fleet size)")
     parser.add_argument("--heartbeat-interval", type=float, help="seconds (the product's default)")
     parser.add_argument("--directory", type=Path, help="keep the fleet and its logs in this new directory")
@@ -190,7 +198,7 @@ def run_on_local_fleet(
     """Run benchmark on a fleet with the seeded trainer, and print and return its result. Exits if it fails."""
     raise_interrupt_on_signal()
     register_trainer()
-    option_names = ("peers", "sites", "parameters", "seed", "hub_count", "heartbeat_interval")
+    option_names = ("peers", "sites", "parameters", "seed", "hub_count", "heartbeat_interval", "precision")
     options = {name: value for name in option_names if (value := vars(arguments).get(name)) is not None}
     try:
         with open_local_fleet(arguments.directory, {**options, "trainer": TRAINER_SPEC}) as fleet:

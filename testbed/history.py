@@ -5,6 +5,7 @@ import msgspec
 from hubfleet.audit.checks import RoundClaim, Violation
 from hubfleet.views import RoundView, UpdateView
 from testbed.network.provider import ByteCount, SitePair
+from testbed.verification import RoundErrors
 
 
 class Condition(msgspec.Struct, frozen=True):
@@ -99,6 +100,9 @@ class History(msgspec.Struct):
     """When one of the slowest uplinks was busy."""
     planned_hubs: dict[int, set[str]] = {}
     """For each round, the peers that the fleet named as its hubs at any time before its commit."""
+    coordinator_reports: dict[int, list[str]] = {}
+    """For each round, the coordinator that each peer named when it reported the round before."""
+    round_errors: list[RoundErrors] = []
     submissions: list[Submission] = []
     destroyed_copies: dict[str, list[tuple[str, float]]] = {}
     """For each update id, the peer and the time of each copy that a fault has destroyed."""

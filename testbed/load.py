@@ -4,6 +4,7 @@ import math
 import random
 import threading
 import time
+import zlib
 from collections.abc import Callable, Iterator, Sequence
 from itertools import pairwise
 from pathlib import Path
@@ -15,24 +16,27 @@ import safetensors.numpy
 from hubfleet.audit.checks import Violation
 from hubfleet.errors import ConflictError, InvalidUpdateError, UnavailableError
 from hubfleet.views import RoundView
+from promise_check.rounding import MAX_EXACT_VALUE_COUNT, compute_rms, list_rounding_violations
 from promise_check.workload import compute_weight
 from testbed.history import History, Submission
 from testbed.recording import read_timelines
 from testbed.run_state import RunState
 from testbed.scenario import Scenario
-from testbed.verification import VerificationError, verify_rounds
+from testbed.verification import EXACT_RMS_ERROR, RoundErrors, VerificationError, verify_rounds
 from testbed.workload import compute_sample_count, create_seeded_model
 
 TENSOR_NAME = "weights"
+DENSE_TENSOR_NAME = "dense"
 RETRY_SECONDS = 0.2
 BACKGROUND_VALUE = 2.0**-80
 """In place of zero. An all-zero part of a chunk is not sent, so a sparse delta would not load the links."""
 NEGLIGIBLE_VALUE = 2.0**-56
 
 
-def create_model(parameter_count: int) -> bytes:
+def create_model(parameter_count: int, dense_count: int = 0) -> bytes:
     """Return zeros, on which float32 resolves the smallest update."""
-    return safetensors.numpy.save({TENSOR_NAME: np.zeros(parameter_count, np.float32)})
+    sizes = {TENSOR_NAME: parameter_count, DENSE_TENSOR_NAME: dense_count}
+    return safetensors.numpy.save({name: np.zeros(size, np.float32) for name, size in sizes.items() if size})
 
 
 def build_workload(scenario: Scenario) -> dict[str, Any]:
@@ -41,14 +45,26 @@ def build_workload(scenario: Scenario) -> dict[str, Any]:
         "seed": scenario.seed,
         "parameter_count": scenario.fleet.parameter_count,
         "training_range_seconds": scenario.load.training_range_seconds,
+        "profile": scenario.load.profile,
     }
 
 
 def check_seeded_weights(
-    views: Sequence[RoundView], read_model: Callable[[int], bytes], scenario: Scenario
+    views: Sequence[RoundView],
+    read_model: Callable[[int], bytes],
+    scenario: Scenario,
+    round_errors: list[RoundErrors],
 ) -> Iterator[Violation]:
+    """Append to round_errors if the weights are right."""
     try:
-        verify_rounds(views, read_model, scenario.seed, scenario.precision, scenario.max_update_norm)
+        round_errors += verify_rounds(
+            views,
+            read_model,
+            scenario.seed,
+            scenario.precision,
+            scenario.max_update_norm,
+            scenario.load.profile,
+        )
     except VerificationError as error:
         yield Violation("P3", "weights", str(error))
 
@@ -70,12 +86,21 @@ class Load(Protocol):
 
 
 class ApiLoad:
-    """One client per peer. Its update for a base round is 1 at a coordinate of its own, and negligible elsewhere."""
+    """One client per peer. Its update for a base round is 1 at a coordinate of its own, and negligible elsewhere.
+
+    In a compact fleet that tensor is small enough to be exact, and a dense one has the other parameters.
+    """
 
     workload = None
 
     def __init__(self, scenario: Scenario) -> None:
-        self.initial_model = create_model(scenario.fleet.parameter_count)
+        parameter_count = scenario.fleet.parameter_count
+        is_compact = scenario.precision == "compact"
+        self._coordinate_count = (
+            min(parameter_count, MAX_EXACT_VALUE_COUNT) if is_compact else parameter_count
+        )
+        self._dense_count = parameter_count - self._coordinate_count
+        self.initial_model = create_model(self._coordinate_count, self._dense_count)
         self._scenario = scenario
         self._threads: list[threading.Thread] = []
 
@@ -83,7 +108,13 @@ class ApiLoad:
         self._threads = [state.start_thread(self._run_client, state, name) for name in state.fleet.names]
 
     def _compute_coordinate(self, peer_index: int, peer_count: int, base_round: int) -> int:
-        return (base_round * peer_count + peer_index) % self._scenario.fleet.parameter_count
+        return (base_round * peer_count + peer_index) % self._coordinate_count
+
+    def _create_dense_delta(self, name: str, base_round: int) -> np.ndarray:
+        """Return values with the norm 1."""
+        rng = np.random.default_rng([self._scenario.seed, zlib.crc32(name.encode()), base_round])
+        values = rng.standard_normal(self._dense_count)
+        return (values / np.linalg.norm(values)).astype(np.float32)
 
     def _run_client(self, state: RunState, name: str) -> None:
         rng = random.Random(f"{self._scenario.seed} {name}")
@@ -97,15 +128,20 @@ class ApiLoad:
                 self._submit_update(state, name, base_round)
 
     def _submit_update(self, state: RunState, name: str, base_round: int) -> None:
-        delta = np.full(self._scenario.fleet.parameter_count, BACKGROUND_VALUE, np.float32)
+        delta = np.full(self._coordinate_count, BACKGROUND_VALUE, np.float32)
         delta[self._compute_coordinate(state.fleet.names.index(name), len(state.fleet.names), base_round)] = 1
-        sample_count = compute_sample_count(self._scenario.seed, name, base_round)
+        deltas = {TENSOR_NAME: delta}
+        if self._dense_count:
+            deltas[DENSE_TENSOR_NAME] = self._create_dense_delta(name, base_round)
+        sample_count = compute_sample_count(
+            self._scenario.seed, name, base_round, self._scenario.load.profile
+        )
         submission = Submission(name, base_round, sample_count, time.monotonic())
         state.history.submissions.append(submission)
         while True:
             try:
                 submission.update_id = state.fleet.clients[name].submit_update(
-                    {TENSOR_NAME: delta}, base_round=base_round, sample_count=sample_count, timeout=0
+                    deltas, base_round=base_round, sample_count=sample_count, timeout=0
                 )
                 return
             except UnavailableError:
@@ -125,10 +161,11 @@ class ApiLoad:
         self, history: History, views: Sequence[RoundView], read_model: Callable[[int], bytes]
     ) -> Iterator[Violation]:
         indexes = {name: index for index, name in enumerate(history.site_by_peer)}
-        clip_factor = min(1.0, self._scenario.max_update_norm)  # Every delta has the norm 1.
-        models = (safetensors.numpy.load(read_model(view.round))[TENSOR_NAME] for view in views)
-        for view, (previous, actual) in zip(views[1:], pairwise(models), strict=True):
-            expected = previous.astype(np.float64)
+        clip_factor = min(1.0, self._scenario.max_update_norm / math.sqrt(2 if self._dense_count else 1))
+        models = (safetensors.numpy.load(read_model(view.round)) for view in views)
+        for view, (previous, model) in zip(views[1:], pairwise(models), strict=True):
+            expected, actual = previous[TENSOR_NAME].astype(np.float64), model[TENSOR_NAME]
+            dense_change = np.zeros(self._dense_count)
             total_sample_count = sum(update.sample_count for update in view.updates)
             for update in view.updates:
                 if update.peer in indexes and update.base_round < view.round:  # Else another check fails.
@@ -137,6 +174,13 @@ class ApiLoad:
                     )
                     weight = compute_weight(update.sample_count, update.base_round, view.round)
                     expected[coordinate] += clip_factor * weight / total_sample_count
+                    if self._dense_count:
+                        delta = self._create_dense_delta(update.peer, update.base_round)
+                        dense_change += np.float64(clip_factor * weight / total_sample_count) * delta
+            if self._dense_count:
+                yield from _check_dense_tensor(
+                    view, previous[DENSE_TENSOR_NAME], model[DENSE_TENSOR_NAME], dense_change
+                )
             wrong = np.flatnonzero(~np.isclose(actual, expected, rtol=2e-6, atol=NEGLIGIBLE_VALUE))
             if wrong.size:
                 message = (
@@ -146,11 +190,28 @@ class ApiLoad:
                 yield Violation("P3", "weights", message)
 
 
+def _check_dense_tensor(
+    view: RoundView, previous: np.ndarray, actual: np.ndarray, change: np.ndarray
+) -> Iterator[Violation]:
+    errors = actual - (previous + change)
+    dtype_error = EXACT_RMS_ERROR * max(compute_rms(actual), 1 / math.sqrt(actual.size))
+    if (bound := view.error_bounds.get(DENSE_TENSOR_NAME)) is not None:
+        messages = list(list_rounding_violations(errors, change, bound, dtype_error))
+    else:
+        messages = (
+            [] if compute_rms(errors) <= dtype_error else ["is inexact, and the record has no bound for it"]
+        )
+    for message in messages:
+        yield Violation("P3", "weights", f"tensor {DENSE_TENSOR_NAME} of round {view.round} {message}")
+
+
 class TrainerLoad:
     """Each peer trains with the seeded trainer, which writes the time of each update to a file."""
 
     def __init__(self, scenario: Scenario, directory: Path) -> None:
-        self.initial_model = create_seeded_model(scenario.seed, scenario.fleet.parameter_count)
+        self.initial_model = create_seeded_model(
+            scenario.seed, scenario.fleet.parameter_count, scenario.fleet.adapter_rank
+        )
         self._scenario = scenario
         self._event_directory = directory / "events"
         self._event_directory.mkdir()
@@ -160,7 +221,7 @@ class TrainerLoad:
         pass  # The trainers start with their peers.
 
     def compute_sample_count(self, name: str, base_round: int) -> int:
-        return compute_sample_count(self._scenario.seed, name, base_round)
+        return compute_sample_count(self._scenario.seed, name, base_round, self._scenario.load.profile)
 
     def update_submissions(self, state: RunState) -> None:
         """The trainers cannot be stopped, so only updates for the measured rounds count as acknowledged."""
@@ -190,4 +251,4 @@ class TrainerLoad:
     def check_weights(
         self, history: History, views: Sequence[RoundView], read_model: Callable[[int], bytes]
     ) -> Iterator[Violation]:
-        return check_seeded_weights(views, read_model, self._scenario)
+        return check_seeded_weights(views, read_model, self._scenario, history.round_errors)

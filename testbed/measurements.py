@@ -2,6 +2,7 @@
 
 import itertools
 import statistics
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -13,6 +14,8 @@ from testbed.scenario import Scenario
 
 MAX_LISTED_ROWS = 50
 _MIB = 2**20
+ROUNDS_PER_MONTH = 30 * 288
+"""At the default period."""
 
 
 def compute_link_bound(scenario: Scenario, sites: Sequence[Site], model_size: int) -> float | None:
@@ -55,6 +58,7 @@ class Measurements:
                 [size / _MIB for size in self._history.peak_rss_bytes.values()]
             ),
             **self.summarize_rounds(link_bound_seconds),
+            "rounding": self.summarize_rounding(),
             "fault_count": len(self._history.faults),
             "faults": self.summarize_faults(),
             "bytes_per_round_in_m": self.summarize_site_bytes(sites),
@@ -65,11 +69,11 @@ class Measurements:
         submissions = {(s.peer, s.base_round): s for s in reversed(history.submissions)}
         latencies: dict[str, list[float]] = {}
         training_latencies: dict[str, list[float]] = {}
-        included_count, on_time_count = 0, 0
+        included_counts, on_time_counts = Counter[str](), Counter[str]()
         for view in history.rounds.values():
             for update in (update for update in view.updates if update.base_round + 1 in self._rounds):
-                included_count += 1
-                on_time_count += update.base_round + 1 == view.round
+                included_counts[history.site_by_peer[update.peer]] += 1
+                on_time_counts[history.site_by_peer[update.peer]] += update.base_round + 1 == view.round
                 submission = submissions.get((update.peer, update.base_round))
                 if submission and (arrival_time := find_arrival_time(history, update.peer, view.round)):
                     seconds = arrival_time - submission.time
@@ -78,14 +82,21 @@ class Measurements:
                         training_latencies.setdefault(update.peer, []).append(
                             seconds + submission.training_seconds
                         )
-        submitted_count = sum(s.base_round + 1 in self._rounds for s in history.submissions)
-        slot_count = len(self._rounds) * len(history.site_by_peer)
+        submitted_counts = Counter(
+            history.site_by_peer[s.peer] for s in history.submissions if s.base_round + 1 in self._rounds
+        )
+        slot_counts = Counter(len(self._rounds) * list(history.site_by_peer.values()))
+        submitted_count, slot_count = submitted_counts.total(), slot_counts.total()
         return {
             "update_latency_seconds": self._summarize_latencies(latencies),
             "latency_with_training_seconds": self._summarize_latencies(training_latencies),
             "submitted_update_count": submitted_count,
-            "included_share": included_count / submitted_count if submitted_count else None,
-            "on_time_share": on_time_count / slot_count if slot_count else None,
+            "included_share": included_counts.total() / submitted_count if submitted_count else None,
+            "on_time_share": on_time_counts.total() / slot_count if slot_count else None,
+            "included_share_by_site": {
+                site: included_counts[site] / n for site, n in sorted(submitted_counts.items())
+            },
+            "on_time_share_by_site": {site: on_time_counts[site] / n for site, n in slot_counts.items()},
             "updates_per_hour": self._compute_updates_per_hour(),
         }
 
@@ -114,6 +125,30 @@ class Measurements:
         return {
             "cpu_seconds_per_peer_and_round": _summarize_values(cpu_seconds),
             "written_per_peer_and_round_in_m": _summarize_values(written_in_m),
+            "coordinator_cpu_seconds_per_round": _summarize_values(self._list_coordinator_cpu_seconds()),
+        }
+
+    def _list_coordinator_cpu_seconds(self) -> list[float]:
+        """Return all that the process used in each round which it coordinated, its duties as a peer included."""
+        seconds = []
+        for number in self._rounds:
+            reports = self._history.coordinator_reports.get(number)
+            usages = self._history.usages.get(statistics.mode(reports), {}) if reports else {}
+            start, end = usages.get(number - 1), usages.get(number)
+            if start and end and start.pid == end.pid:
+                seconds.append(end.cpu_seconds - start.cpu_seconds)
+        return seconds
+
+    def summarize_rounding(self) -> dict[str, float] | None:
+        rows = [
+            row for row in self._history.round_errors if row.round in self._rounds and row.bound_over_change
+        ]
+        if not rows:
+            return None
+        return {
+            "compact_round_count": len(rows),
+            "max_error_over_change": max(row.error_over_change for row in rows),
+            "max_bound_over_change": max(row.bound_over_change for row in rows),
         }
 
     def _list_replaced_hubs(self, round_number: int) -> list[str]:
@@ -150,9 +185,11 @@ class Measurements:
                     "missing_peers": missing[:MAX_LISTED_ROWS],
                 }
             )
+        median_seconds = statistics.median(durations.values()) if durations else None
         return {
             "measured_round_count": len(durations),
-            "median_round_seconds": statistics.median(durations.values()) if durations else None,
+            "median_round_seconds": median_seconds,
+            "worst_over_median_round": max(durations.values()) / median_seconds if median_seconds else None,
             "longest_commit_gap_seconds": max(durations.values(), default=None),
             "replaced_live_hub_count": self._count_replaced_live_hubs(),
             "rounds": rows,
@@ -194,6 +231,10 @@ class Measurements:
             "max_down_without_hub": max((row["down"] for row in plain), default=None),
             "max_up_without_hub": max((row["up"] for row in plain), default=None),
             "max_up_on_slowest_uplinks": max((row["up"] for row in slowest), default=None),
+            "max_gb_per_month_on_slowest_uplinks": max(
+                ((row["up"] + row["down"]) * self._model_size * ROUNDS_PER_MONTH / 1e9 for row in slowest),
+                default=None,
+            ),
             "sites": rows,
         }
 

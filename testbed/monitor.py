@@ -107,6 +107,8 @@ class MeasuringMonitor(Monitor):
             return
         if usage := self._state.fleet.read_usages(name).get(name):
             history.usages.setdefault(name, {}).setdefault(status.round, usage)
+        if status.coordinator:
+            history.coordinator_reports.setdefault(status.round + 1, []).append(status.coordinator)
         if status.round not in history.first_copy_times:
             self._record_first_copy(status.round, status.model_hash)
 

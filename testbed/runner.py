@@ -29,6 +29,7 @@ from testbed.network.provider import NetworkProvider, Site
 from testbed.run_state import RunState
 from testbed.scenario import Scenario, build_sites
 from testbed.stalls import run_stalls
+from testbed.summary import build_summary
 from testbed.verdict import check_history
 
 _IDLE_LEAD_SECONDS = 5.0
@@ -104,7 +105,7 @@ def run_scenario(
     history.violations += _check_weights(history, load, directory)
     (directory / "history.json").write_bytes(msgspec.json.encode(history))
     measurements = Measurements(history, measured_rounds, fleet.model_size)
-    return {
+    result = {
         **check_history(history, scenario.deadlines, directory / RECORD_NAME),
         "package_directory": str(fleet.package_directory),
         "core_count": len(os.sched_getaffinity(0)),
@@ -115,6 +116,7 @@ def run_scenario(
         "idle_bytes_per_peer_per_second": idle_bytes,
         **measurements.summarize_run(sites, compute_link_bound(scenario, sites, fleet.model_size)),
     }
+    return result | {"summary": build_summary(result)}
 
 
 def _run_load(state: RunState, scenario: Scenario, sites: list[Site], load: Load) -> range:

@@ -2,6 +2,7 @@
 
 import csv
 import math
+import re
 import tomllib
 from collections.abc import Sequence
 from contextlib import suppress
@@ -13,6 +14,7 @@ import msgspec
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.roster import Settings
 from testbed.network.provider import Site
+from testbed.workload import DEFAULT_PROFILE, Profile
 
 Positive: TypeAlias = Annotated[float, msgspec.Meta(gt=0)]
 Seconds: TypeAlias = Annotated[float, msgspec.Meta(ge=0)]
@@ -46,6 +48,8 @@ class FleetTable(_Table, frozen=True):
     rate_scale: Positive = 1.0
     inventory_rates: Literal["true", "wrong", "none"] = "true"
     parameter_count: Count = 10_000
+    adapter_rank: Annotated[int, msgspec.Meta(ge=0)] = 0
+    """Of the LoRA matrices in the seeded model. They are part of parameter_count."""
 
 
 class NetworkTable(_Table, frozen=True):
@@ -72,9 +76,21 @@ class LoadTable(_Table, frozen=True):
     """An API client waits a random time of up to this before each update."""
     training_range_seconds: tuple[Seconds, Seconds] = (0.0, 0.0)
     """The seeded trainer of each peer draws its mean training time from this range."""
+    sample_count_range: tuple[Count, Count] = (20, 2000)
+    trained_pattern: str = DEFAULT_PROFILE.trained_pattern
     warm_up_round_count: Annotated[int, msgspec.Meta(ge=0)] = 1
     round_count: Annotated[int, msgspec.Meta(ge=0)] = 3
     idle_seconds: Seconds = 0.0
+
+    def __post_init__(self) -> None:
+        try:
+            re.compile(self.trained_pattern)
+        except re.error as error:
+            raise ValueError(f"trained_pattern {self.trained_pattern!r} is invalid: {error}") from error
+
+    @property
+    def profile(self) -> Profile:
+        return Profile(self.sample_count_range, self.trained_pattern)
 
 
 class Deadlines(_Table, frozen=True):
@@ -139,8 +155,8 @@ class Scenario(_Table, frozen=True):
 
     @property
     def precision(self) -> str:
-        """Select the error bounds for the weights. A fleet without that setting is exact."""
-        return msgspec.to_builtins(self.settings).get("precision", "exact")
+        """In a compact fleet, each round's record states its own precision."""
+        return "compact" if self.settings.is_compact else "exact"
 
     @property
     def max_update_norm(self) -> float:

@@ -11,6 +11,8 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
+import msgspec
+
 import hubfleet
 from hubfleet.cluster.processes import ProcessGroup
 from hubfleet.errors import ConfigurationError, HubfleetError
@@ -34,7 +36,7 @@ def provision_fleet(
     if unknown := set(settings).difference(Settings.__struct_fields__):
         raise ConfigurationError(f"{hubfleet.__file__} does not have the settings {sorted(unknown)}")
     inventory, model = [InventoryRow(**row) for row in rows], Path(model_path).read_bytes()
-    create_fleet(inventory, model, Settings(**settings), Path(output_directory))
+    create_fleet(inventory, model, msgspec.convert(settings, Settings), Path(output_directory))
 
 
 def run_seeded_peer(peer_directory: Path, workload: Mapping[str, Any]) -> None:

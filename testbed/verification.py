@@ -4,24 +4,22 @@ import hashlib
 import itertools
 import math
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import safetensors.numpy
 from numpy.typing import NDArray
 
 from hubfleet.views import RoundView
+from promise_check.rounding import compute_rms, list_rounding_violations
 from promise_check.workload import compute_weight
 from testbed.recording import PeerTimeline
-from testbed.workload import add_delta, compute_sample_count, get_noise
+from testbed.workload import DEFAULT_PROFILE, Profile, add_delta, compute_sample_count, get_noise
 
 EXACT_RMS_ERROR = 2**-23
 """Of a tensor's RMS. The trainer's own rounding of weights + delta counts against it, with up to a quarter."""
 EXACT_MAX_ERROR = 2**-19
 """Of a tensor's largest magnitude."""
-COMPACT_RMS_ERROR = 1 / 3
-"""Of the RMS of the tensor's change in the round."""
-MAX_BIAS_STANDARD_ERRORS = 6
 CLIP_FACTOR_TOLERANCE = 1e-4
 """Relative. The fleet measures a delta after the trainer has rounded weights + delta to float32."""
 
@@ -30,19 +28,29 @@ class VerificationError(Exception):
     """The fleet gave a wrong answer."""
 
 
+class RoundErrors(NamedTuple):
+    """Against the formula in float64. The ratios are those of L2 norms over the rounded tensors, or 0."""
+
+    round: int
+    max_error: float
+    error_over_change: float
+    bound_over_change: float
+
+
 def verify_rounds(
     views: Sequence[RoundView],
     read_model: Callable[[int], bytes],
     seed: int,
     precision: str = "exact",
     max_update_norm: float = math.inf,
-) -> float:
-    """Check consecutive rounds, each against the one before it, and return the largest weight error.
+    profile: Profile = DEFAULT_PROFILE,
+) -> list[RoundErrors]:
+    """Check consecutive rounds, each against the one before it.
 
-    With the precision "compact", only the vectors must be exact.
+    Only with the precision "compact" may a record have error bounds. A tensor without one must be exact.
     """
     settled_keys: set[tuple[str, int]] = set()
-    max_error = 0.0
+    results = []
     previous_weights = _read_weights(views[0], read_model)
     for parent, view in itertools.pairwise(views):
         if (view.round, view.parent_hash) != (parent.round + 1, parent.record_hash):
@@ -52,10 +60,14 @@ def verify_rounds(
                 raise VerificationError(f"round {view.round} repeats update {update.update_id}")
             settled_keys.add((update.peer, update.base_round))
         weights = _read_weights(view, read_model)
-        error = _verify_round(view, previous_weights, weights, seed, precision, max_update_norm)
-        max_error = max(max_error, error)
+        if view.precision not in ("exact", precision) or (view.error_bounds and view.precision == "exact"):
+            raise VerificationError(
+                f"round {view.round} is {view.precision} with {len(view.error_bounds)} error bounds, "
+                f"and the fleet is {precision}"
+            )
+        results.append(_verify_round(view, previous_weights, weights, seed, profile, max_update_norm))
         previous_weights = weights
-    return max_error
+    return results
 
 
 def verify_agreement(views: Sequence[RoundView], timelines: Mapping[str, PeerTimeline]) -> None:
@@ -83,9 +95,9 @@ def _verify_round(
     previous_weights: Mapping[str, NDArray[Any]],
     weights: Mapping[str, NDArray[Any]],
     seed: int,
-    precision: str,
+    profile: Profile,
     max_update_norm: float,
-) -> float:
+) -> RoundErrors:
     shapes = {name: tensor.shape for name, tensor in previous_weights.items()}
     if {name: tensor.shape for name, tensor in weights.items()} != shapes:
         raise VerificationError(f"the tensors of round {view.round} differ from those of its parent")
@@ -94,7 +106,8 @@ def _verify_round(
 
     def compute_delta(name: str, noise: Sequence[NDArray[Any]]) -> NDArray[np.float64]:
         delta = np.zeros(shapes[name])
-        add_delta(delta, name, seed, noise)
+        if profile.is_trained(name):
+            add_delta(delta, name, seed, noise)
         return delta
 
     for update, noise in zip(view.updates, noises, strict=True):
@@ -108,56 +121,53 @@ def _verify_round(
             )
 
     total_noise = np.zeros_like(get_noise(seed, "", 0, parameter_count), np.float64)
-    for coefficient, noise in zip(_compute_coefficients(view, seed, max_update_norm), noises, strict=True):
+    coefficients = _compute_coefficients(view, seed, profile, max_update_norm)
+    for coefficient, noise in zip(coefficients, noises, strict=True):
         for total, row in zip(total_noise, noise, strict=True):
             total += np.multiply(row, coefficient, dtype=np.float64)
 
-    max_error = 0.0
+    max_error, squared_norms = 0.0, np.zeros(3)
     for name, actual in weights.items():
+        if not profile.is_trained(name):
+            if actual.tobytes() != previous_weights[name].tobytes():
+                raise VerificationError(f"round {view.round} changes the frozen tensor {name}")
+            continue
         change = compute_delta(name, total_noise)
         expected = previous_weights[name] + change
-        errors = actual - expected
-        is_compact = precision == "compact" and actual.ndim > 1
-        is_correct = (
+        errors, violation = actual - expected, None
+        if (bound := view.error_bounds.get(name)) is not None:
+            dtype_error = EXACT_RMS_ERROR * compute_rms(expected)
+            violation = next(list_rounding_violations(errors, change, bound, dtype_error), None)
+            squared_norms += actual.size * np.square([compute_rms(errors), bound, compute_rms(change)])
+        elif not (
             _is_exact(errors, [expected])
-            or (is_compact and _is_compact(errors, change))
             or _is_exact(errors, itertools.chain([expected], (compute_delta(name, n) for n in noises)))
-        )
-        if not is_correct:
-            raise VerificationError(
-                f"the weights of round {view.round} are wrong: tensor {name} has an RMS error of "
-                f"{_compute_rms(errors):.3g} and a largest error of {np.abs(errors).max():.3g}, for an RMS of "
-                f"{_compute_rms(expected):.3g} and a change of {_compute_rms(change):.3g}"
+        ):
+            violation = (
+                f"has an RMS error of {compute_rms(errors):.3g} and a largest error of {np.abs(errors).max():.3g}, "
+                f"for an RMS of {compute_rms(expected):.3g} and a change of {compute_rms(change):.3g}"
             )
+        if violation:
+            raise VerificationError(f"the weights of round {view.round} are wrong: tensor {name} {violation}")
         max_error = max(max_error, float(np.abs(errors).max()))
-    return max_error
-
-
-def _compute_rms(values: NDArray[np.float64]) -> float:
-    return math.sqrt(np.square(values).mean())
+    return RoundErrors(view.round, max_error, *np.sqrt(squared_norms[:2] / (squared_norms[2] or 1)).tolist())
 
 
 def _is_exact(errors: NDArray[np.float64], references: Iterable[NDArray[np.float64]]) -> bool:
     """The largest of references sets the scale: the tensor, or an included delta."""
-    rms, magnitude = np.max([(_compute_rms(values), np.abs(values).max()) for values in references], axis=0)
+    rms, magnitude = np.max([(compute_rms(values), np.abs(values).max()) for values in references], axis=0)
     return (
-        _compute_rms(errors) <= EXACT_RMS_ERROR * rms and np.abs(errors).max() <= EXACT_MAX_ERROR * magnitude
+        compute_rms(errors) <= EXACT_RMS_ERROR * rms and np.abs(errors).max() <= EXACT_MAX_ERROR * magnitude
     )
 
 
-def _is_compact(errors: NDArray[np.float64], change: NDArray[np.float64]) -> bool:
-    """The errors of unbiased rounding are uncorrelated with change, and have a mean of 0."""
-    return _compute_rms(errors) <= COMPACT_RMS_ERROR * _compute_rms(change) and all(
-        abs(terms.sum()) <= MAX_BIAS_STANDARD_ERRORS * math.sqrt(np.square(terms).sum())
-        for terms in (errors * change, errors)
-    )
-
-
-def _compute_coefficients(view: RoundView, seed: int, max_update_norm: float) -> list[float]:
+def _compute_coefficients(
+    view: RoundView, seed: int, profile: Profile, max_update_norm: float
+) -> list[float]:
     """Return the factor of each update's delta. The workload gives no other reason to cap or clip an update."""
     total_sample_count, coefficients = sum(update.sample_count for update in view.updates), []
     for update in view.updates:
-        sample_count = compute_sample_count(seed, update.peer, update.base_round)
+        sample_count = compute_sample_count(seed, update.peer, update.base_round, profile)
         weight = compute_weight(sample_count, update.base_round, view.round)
         if max_update_norm < math.inf:
             weight *= update.clip_factor

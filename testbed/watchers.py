@@ -26,6 +26,7 @@ BUSY_UTILIZATION = 0.5
 class RoundReport(msgspec.Struct):
     round: int | None
     model_hash: str | None
+    coordinator: str | None = None
 
 
 def iterate_reports(
@@ -45,7 +46,8 @@ def iterate_reports(
             except (OSError, http.client.HTTPException):
                 connection.close()
                 report = unavailable
-            if report != previous and not stopped.is_set():
+            is_new = (report.round, report.model_hash) != (previous.round, previous.model_hash)
+            if is_new and not stopped.is_set():
                 yield report
             previous = report
             if report is unavailable:

@@ -9,6 +9,7 @@ verification.py recompute every weight of a large fleet. journal/main-benchmark.
 import functools
 import math
 import random
+import re
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
@@ -37,6 +38,20 @@ _RESNET_STAGES = ((1, 3), (2, 4), (4, 6), (8, 3))
 _CLASS_COUNT = 10
 
 
+class Profile(NamedTuple):
+    """What the seeded trainers of a fleet have in common, besides the seed."""
+
+    sample_count_range: Sequence[int] = (20, 2000)
+    trained_pattern: str = ".*"
+    """A regular expression for the whole names of the tensors that are not frozen."""
+
+    def is_trained(self, name: str) -> bool:
+        return re.fullmatch(self.trained_pattern, name) is not None
+
+
+DEFAULT_PROFILE = Profile()
+
+
 class _Segment(NamedTuple):
     start: int
     length: int
@@ -57,7 +72,7 @@ def _compute_initial_rms(shape: Sequence[int]) -> float:
     return 1 / math.sqrt(max(1, math.prod(shape[1:])))
 
 
-def _iterate_resnet_shapes(width: int) -> Iterator[tuple[str, tuple[int, ...]]]:
+def _iterate_resnet_shapes(width: int, adapter_rank: int) -> Iterator[tuple[str, tuple[int, ...]]]:
     """The names are those of parameters. A fleet would leave stale updates out of a statistic."""
     layers, channel_count = [("stem", (width, 3, 7, 7))], width
     for stage, (multiple, block_count) in enumerate(_RESNET_STAGES):
@@ -68,17 +83,19 @@ def _iterate_resnet_shapes(width: int) -> Iterator[tuple[str, tuple[int, ...]]]:
             channel_count = multiple * width
     for name, shape in layers:
         yield f"{name}.conv.weight", shape
+        yield f"{name}.conv.lora_a", (adapter_rank, math.prod(shape[1:]))
+        yield f"{name}.conv.lora_b", (shape[0], adapter_rank)
         yield f"{name}.norm.weight", shape[:1]
         yield f"{name}.norm.bias", shape[:1]
     yield "classifier.weight", (_CLASS_COUNT, channel_count)
 
 
-def build_shapes(parameter_count: int) -> dict[str, tuple[int, ...]]:
+def build_shapes(parameter_count: int, adapter_rank: int = 0) -> dict[str, tuple[int, ...]]:
     """Return the widest ResNet-34 that fits, and a matrix and a vector that complete parameter_count."""
     shapes: dict[str, tuple[int, ...]] = {}
     width, remaining_count = 1, parameter_count
     while True:
-        candidate = dict(_iterate_resnet_shapes(width))
+        candidate = dict(_iterate_resnet_shapes(width, adapter_rank))
         if (count := sum(map(math.prod, candidate.values()))) > parameter_count:
             break
         shapes, width, remaining_count = candidate, width + 1, parameter_count - count
@@ -87,10 +104,10 @@ def build_shapes(parameter_count: int) -> dict[str, tuple[int, ...]]:
     return {name: shape for name, shape in shapes.items() if math.prod(shape)}
 
 
-def create_seeded_model(seed: int, parameter_count: int) -> bytes:
+def create_seeded_model(seed: int, parameter_count: int, adapter_rank: int = 0) -> bytes:
     """Return a safetensors file with exactly parameter_count float32 values."""
     rng, tensors = np.random.default_rng([seed, 0]), {}
-    for name, shape in build_shapes(parameter_count).items():
+    for name, shape in build_shapes(parameter_count, adapter_rank).items():
         values = _draw_heavy_tailed(rng, WEIGHT_DEGREES_OF_FREEDOM, math.prod(shape)).reshape(shape)
         rms = _compute_initial_rms(shape) if len(shape) > 1 else 0.05
         tensors[name] = values * np.float32(rms) + np.float32(name.endswith(".norm.weight"))
@@ -145,9 +162,10 @@ def add_delta(tensor: NDArray[Any], name: str, seed: int, noise: Sequence[NDArra
         values[start : start + length] += delta
 
 
-def compute_sample_count(seed: int, peer: str, base_round: int) -> int:
-    """Return a count from 20 to 2,000, log-uniformly distributed."""
-    return round(20 * 100 ** random.Random(f"{seed} {peer} {base_round} count").random())
+def compute_sample_count(seed: int, peer: str, base_round: int, profile: Profile = DEFAULT_PROFILE) -> int:
+    """Return a count that is log-uniformly distributed in profile.sample_count_range."""
+    low, high = profile.sample_count_range
+    return round(low * (high / low) ** random.Random(f"{seed} {peer} {base_round} count").random())
 
 
 def compute_training_seconds(seed: int, peer: str, base_round: int, range_seconds: Sequence[float]) -> float:
@@ -158,7 +176,7 @@ def compute_training_seconds(seed: int, peer: str, base_round: int, range_second
 
 
 class SeededTrainer:
-    """For float32 models. settings has "seed", and optionally "training_range_seconds".
+    """For float32 models. settings has "seed", and optionally "training_range_seconds" and "profile".
 
     on_fit receives the base round and the seconds of each fit, as it returns.
     """
@@ -172,17 +190,18 @@ class SeededTrainer:
     ) -> None:
         self._seed, self._on_fit = settings["seed"], on_fit
         self._range_seconds = settings.get("training_range_seconds", (0, 0))
+        self._profile = Profile(*settings.get("profile", ()))
 
     def fit(self, weights: Weights, context: FitContext) -> FitResult:
         start_time, key = time.monotonic(), (self._seed, context.peer, context.base_round)
         noise = get_noise(*key, sum(tensor.size for tensor in weights.values()))
-        for name, tensor in weights.items():
-            add_delta(tensor, name, self._seed, noise)
+        for name in filter(self._profile.is_trained, weights):
+            add_delta(weights[name], name, self._seed, noise)
         end_time = start_time + compute_training_seconds(*key, self._range_seconds)
         time.sleep(max(0, end_time - time.monotonic()))
         if self._on_fit:
             self._on_fit(context.base_round, time.monotonic() - start_time)
-        return FitResult(weights, compute_sample_count(*key))
+        return FitResult(weights, compute_sample_count(*key, self._profile))
 
 
 def register_trainer(on_fit: Callable[[int, float], None] | None = None) -> None:

@@ -118,5 +118,5 @@ class Collector:
         if self._scenario.load.trainer != TRAINER_SPEC:
             collection.model_probes.update({number: probe_model(model) for number, model in models.items()})
         elif len(models) == 2:
-            violations += check_seeded_weights(views, models.__getitem__, self._scenario)
+            violations += check_seeded_weights(views, models.__getitem__, self._scenario, [])
         collection.violations.extend(violations)

@@ -107,6 +107,8 @@ def _add_reports(history: History, records: Sequence[MachineRecord], final_round
             # Later, the collection fetches models through the peers.
             history.usages.setdefault(event.peer, {}).setdefault(event.round, event.usage)
             peaks[event.peer] = max(event.usage.peak_rss_bytes, peaks.get(event.peer, 0))
+        if event.round is not None and event.coordinator:
+            history.coordinator_reports.setdefault(event.round + 1, []).append(event.coordinator)
         if event.round is not None:
             history.claims.append(RoundClaim(event.peer, event.round, event.model_hash))
             times.update(dict.fromkeys(range(len(times), min(event.round, final_round) + 1), event.time))

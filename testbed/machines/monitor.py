@@ -81,7 +81,15 @@ class MachineMonitor:
             with suppress(UnavailableError):
                 served_bytes = client.get_catch_up_served_bytes()
             self._writer.write(
-                Reported(name, report.round, report.model_hash, usage, served_bytes, time=report_time)
+                Reported(
+                    name,
+                    report.round,
+                    report.model_hash,
+                    usage,
+                    served_bytes,
+                    report.coordinator,
+                    time=report_time,
+                )
             )
             if report.round is not None:
                 self._record_round(self._site_by_peer[name], report)

@@ -64,7 +64,7 @@ def provision_shares(
     if scenario.load.trainer == "synthetic":
         model = create_initial_model("synthetic", parameter_count, scenario.seed)
     else:
-        model = create_seeded_model(scenario.seed, parameter_count)
+        model = create_seeded_model(scenario.seed, parameter_count, scenario.fleet.adapter_rank)
     peer_rows = translate_addresses(rows) if scenario.network.provider == "namespaces" else rows
     columns = [{k: v for k, v in dataclasses.asdict(row).items() if v is not None} for row in peer_rows]
     with TemporaryDirectory() as directory, closing(PeerProcesses(source_directory)) as processes:

@@ -112,6 +112,7 @@ class Reported(_Event, frozen=True):
     model_hash: str | None
     usage: Usage | None
     catch_up_served_bytes: int
+    coordinator: str | None = None
 
 
 Event: TypeAlias = (

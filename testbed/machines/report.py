@@ -11,6 +11,7 @@ from testbed.machines.merge import MachineRecord, iterate_events, merge_records
 from testbed.machines.record import RunnerStarted
 from testbed.measurements import Measurements, compute_link_bound
 from testbed.scenario import Scenario, build_sites
+from testbed.summary import build_summary
 from testbed.verdict import check_history
 
 
@@ -32,7 +33,7 @@ def build_report(
     stop_round = min([collection.last_round + 1, *(fault.open_round for fault in history.faults)])
     steady = Measurements(history, range(first_round, stop_round), collection.model_size)
     steady_summary = steady.summarize_rounds()
-    return {
+    result = {
         **check_history(history, scenario.deadlines, record_path),
         "package_directories": sorted({e.package_directory for e in iterate_events(records, RunnerStarted)}),
         "machine_count": len(records),
@@ -50,3 +51,4 @@ def build_report(
         },
         **measurements.summarize_run(sites, compute_link_bound(scenario, sites, collection.model_size)),
     }
+    return result | {"summary": build_summary(result)}

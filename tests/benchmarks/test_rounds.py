@@ -15,7 +15,7 @@ import safetensors.numpy
 from hubfleet.views import IncludedUpdate, RoundView
 from testbed.recording import PeerTimeline, RoundEvent, compute_latencies, summarize_latencies
 from testbed.verification import VerificationError, verify_agreement, verify_rounds
-from testbed.workload import add_delta, compute_sample_count, create_seeded_model, get_noise
+from testbed.workload import Profile, add_delta, compute_sample_count, create_seeded_model, get_noise
 
 SEED = 3
 PARAMETER_COUNT = 20_000
@@ -84,7 +84,7 @@ def test_verification_finds_the_smallest_of_4000_updates_missing_or_doubled():
     updates = sorted(
         (create_update(f"p{i}", i % 2, 2) for i in range(4000)), key=lambda update: update.weight
     )
-    assert verify_rounds(*create_history(updates, updates), SEED) < 1e-7
+    assert verify_rounds(*create_history(updates, updates), SEED)[0].max_error < 1e-7
     for summed_updates in (updates[1:], updates + updates[:1]):
         with pytest.raises(VerificationError, match="weights of round 2 are wrong"):
             verify_rounds(*create_history(updates, summed_updates), SEED)
@@ -104,36 +104,64 @@ def test_verification_enforces_each_exact_bound(bound):
         verify_rounds(*create_history(updates, updates, add_error), SEED)
 
 
-def round_change(relative_step, round_values, min_dimension_count=2):
-    def change_weights(name, before, after):
-        step = relative_step * np.sqrt(np.mean((after - before) ** 2))
-        return (
-            before + step * round_values((after - before) / step)
-            if after.ndim >= min_dimension_count
-            else after
-        )
+def create_compact_history(summed_updates, round_values, bound_factor=1.0, min_size=4097):
+    """Round to half of each change's RMS. The record lists COMPACT_UPDATES."""
+    bounds = {}
 
-    return change_weights
+    def round_change(name, before, after):
+        if after.size < min_size:
+            return after
+        step = 0.5 * np.sqrt(np.mean((after - before) ** 2))
+        bounds[name] = bound_factor * step / math.sqrt(6)
+        return before + step * round_values((after - before) / step)
+
+    (parent, view), read_model = create_history(COMPACT_UPDATES, summed_updates, round_change)
+    return [parent, msgspec.structs.replace(view, precision="compact", error_bounds=bounds)], read_model
 
 
 def round_stochastically(values):
     return np.floor(values + np.random.default_rng(0).random(values.shape))
 
 
-def test_compact_precision_allows_only_small_unbiased_errors_in_matrices():
-    updates = [create_update(peer, 1, 2) for peer in "abc"]
-    history = create_history(updates, updates, round_change(0.3, round_stochastically))
-    assert verify_rounds(*history, SEED, "compact") > 0
-    with pytest.raises(VerificationError):
+COMPACT_UPDATES = sorted((create_update(f"p{i}", 1, 2) for i in range(100)), key=lambda update: update.weight)
+
+
+def test_compact_round_passes_only_in_a_compact_fleet():
+    history = create_compact_history(COMPACT_UPDATES, round_stochastically)
+
+    (errors,) = verify_rounds(*history, SEED, "compact")
+
+    assert errors.error_over_change == pytest.approx(0.5 / math.sqrt(6), rel=0.05)
+    assert errors.bound_over_change == pytest.approx(0.5 / math.sqrt(6))
+    with pytest.raises(VerificationError, match="the fleet is exact"):
         verify_rounds(*history, SEED, "exact")
-    for change_weights in (
-        round_change(1.0, round_stochastically),
-        round_change(0.3, round_stochastically, min_dimension_count=1),
-        round_change(0.3, np.trunc),
-        round_change(0.3, np.floor),
-    ):
-        with pytest.raises(VerificationError):
-            verify_rounds(*create_history(updates, updates, change_weights), SEED, "compact")
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        ((COMPACT_UPDATES[1:], round_stochastically), "largest error"),
+        ((COMPACT_UPDATES + COMPACT_UPDATES[:1], round_stochastically), "largest error"),
+        ((COMPACT_UPDATES, round_stochastically, 0.8), "the record's bound"),
+        ((COMPACT_UPDATES, round_stochastically, 1.0, 100), "is rounded, although"),
+        ((COMPACT_UPDATES, np.floor, 2.0), "upwards"),
+        ((COMPACT_UPDATES, np.trunc, 2.0), "along its change"),
+    ],
+)
+def test_verification_finds_a_wrong_compact_round(arguments, message):
+    with pytest.raises(VerificationError, match=message):
+        verify_rounds(*create_compact_history(*arguments), SEED, "compact")
+
+
+def test_verification_finds_a_changed_frozen_tensor():
+    updates, profile = [create_update("a", 1, 2)], Profile(trained_pattern=r"head\..*")
+
+    def freeze_backbone(name, before, after):
+        return after if name.startswith("head.") else before
+
+    verify_rounds(*create_history(updates, updates, freeze_backbone), SEED, profile=profile)
+    with pytest.raises(VerificationError, match="changes the frozen tensor"):
+        verify_rounds(*create_history(updates, updates), SEED, profile=profile)
 
 
 def test_verification_finds_a_repeated_update_and_a_wrong_weight():

@@ -37,6 +37,7 @@ def create_history() -> History:
         "a": {0: Usage(1, 1.0, 0, 0), 1: Usage(1, 3.5, 3 * MODEL_SIZE, 0)},
         "b": {0: Usage(2, 1.0, 0, 0), 1: Usage(3, 0.5, 0, 0)},
     }
+    history.coordinator_reports = {1: ["c", "a", "a"]}
     history.byte_counts = {"slow": {0: ByteCount(0, 0), 1: ByteCount(2 * MODEL_SIZE, MODEL_SIZE)}}
     return history
 
@@ -80,6 +81,20 @@ def test_latency_usage_and_link_seconds() -> None:
     assert summary["written_per_peer_and_round_in_m"]["mean"] == 3
     site_bytes = summary["bytes_per_round_in_m"]
     assert (site_bytes["max_uplink_seconds"], site_bytes["max_downlink_seconds"]) == (2, 0.5)
+    assert site_bytes["max_gb_per_month_on_slowest_uplinks"] == 32.4
+    assert summary["coordinator_cpu_seconds_per_round"]["median"] == 2.5
+
+
+def test_shares_are_given_by_site() -> None:
+    history = create_history()
+    late_update = history.rounds[1].updates.pop()
+    del history.rounds[1].updates[0]
+    history.rounds[2] = RoundView(2, "", "", "", ["a"], [], {}, [late_update], [])
+
+    summary = summarize_history(history)
+
+    assert summary["included_share_by_site"] == {"fast": 0.5, "slow": 1}
+    assert summary["on_time_share_by_site"] == {"fast": 0.5, "slow": 0}
 
 
 @pytest.mark.parametrize(("killed_peer", "expected_count"), [("b", 0), ("c", 1)])

@@ -1,0 +1,39 @@
+"""What the compact precision promises for a rounded tensor. The simulator and the testbed use it too."""
+
+import math
+from collections.abc import Iterator
+
+import numpy as np
+
+MAX_EXACT_VALUE_COUNT = 4096
+"""A tensor of up to this many values is exact in both precisions."""
+SAMPLING_FACTOR = 1.1
+"""The record bounds the expected RMS error. This allows 6 standard errors of the RMS of 2,000 errors."""
+MAX_BIAS_STANDARD_ERRORS = 6
+
+
+def compute_rms(values: np.ndarray) -> float:
+    return math.sqrt(np.square(values, dtype=np.float64).mean())
+
+
+def compute_bias(errors: np.ndarray, direction: np.ndarray | float) -> float:
+    """Return the sum of independent `errors` along `direction`, in standard errors."""
+    terms = errors * direction
+    return float(terms.sum()) / (math.sqrt(np.square(terms).sum()) or math.inf)
+
+
+def list_rounding_violations(
+    errors: np.ndarray, change: np.ndarray, error_bound: float, dtype_error: float
+) -> Iterator[str]:
+    """Check one tensor of one round. `change` is the formula's result, and `errors` the model's difference from it.
+
+    `error_bound` is the record's, and `dtype_error` the RMS error that the exact precision would allow.
+    """
+    if errors.size <= MAX_EXACT_VALUE_COUNT:
+        yield f"is rounded, although it has only {errors.size} values"
+    if not (rms := compute_rms(errors)) <= SAMPLING_FACTOR * error_bound + dtype_error:
+        yield f"has an RMS error of {rms:.3g}, and the record's bound is {error_bound:.3g}"
+    elif rms > dtype_error:
+        for name, direction in (("upwards", 1.0), ("along its change", change)):
+            if abs(bias := compute_bias(errors, direction)) > MAX_BIAS_STANDARD_ERRORS:
+                yield f"has a bias of {bias:.1f} standard errors {name}"
