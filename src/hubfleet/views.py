@@ -125,6 +125,9 @@ class RoundView(msgspec.Struct, frozen=True):
     is_replaced: bool = False
     """`hubfleet model set` chose the model: that of source_round, or else a file."""
     source_round: int | None = None
+    precision: Literal["exact", "compact"] = "exact"
+    error_bounds: dict[str, float] = {}
+    """For each tensor with a rounded input, the bound on its expected RMS error against the formula."""
 
 
 class UpdateView(msgspec.Struct, frozen=True, omit_defaults=True):
