@@ -1,5 +1,6 @@
 """What the peers have reported and what the workload has submitted."""
 
+import math
 from dataclasses import dataclass, field
 
 from hubfleet.views import RoundView
@@ -39,6 +40,8 @@ class History:
     views: dict[int, RoundView] = field(default_factory=dict)
     models: dict[int, bytes] = field(default_factory=dict)
     """Copies from the disks, for the audit of rounds that are pruned or lost."""
+    replacements: dict[int, bytes] = field(default_factory=dict)
+    """The operator's model of each round that `hubfleet model set` has decided."""
     destroyed_rounds: set[int] = field(default_factory=set)
     """The rounds of which a fault has left only symbols, until the operator has restored them."""
     submissions: dict[tuple[str, int], list[Submission]] = field(default_factory=dict)
@@ -49,6 +52,10 @@ class History:
         return next(
             (submission for submission in candidates if submission.sample_count == sample_count), None
         )
+
+    def find_replacement_round(self, base_round: int) -> float:
+        """Return the round that has replaced the model of base_round, or infinity."""
+        return min((item for item in self.replacements if item > base_round), default=math.inf)
 
     def get_latest_round_at(self, time: float) -> int:
         rounds = range(self.latest_round, 0, -1)

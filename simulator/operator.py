@@ -1,16 +1,22 @@
 """The replica of the admin key: signs changes, submits them, and follows what the fleet commits."""
 
+import asyncio
 import dataclasses
+import hashlib
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from dataclasses import dataclass
 
 import msgspec
 
-from hubfleet.errors import HubfleetError
+from hubfleet.errors import HubfleetError, UnavailableError
 from hubfleet.ledger.change import SignedChange, sign_change
 from hubfleet.ledger.genesis import Genesis
+from hubfleet.ledger.replacement import ModelFormat, Replacement
 from hubfleet.ledger.roster import Member, Settings
 from hubfleet.membership.bootstrap import sign_start_order
+from hubfleet.membership.changes import UPLOAD_STEP
+from hubfleet.model.header import extract_header
 from hubfleet.peer.peer import Peer
 from simulator.fleet import Fleet
 from simulator.host import Host
@@ -18,6 +24,7 @@ from simulator.keyring import sign_as_admin
 from simulator.membership import RosterVersion
 
 POLL_SECONDS = 1.0
+UPLOAD_SECONDS = 0.1
 CHANGE_TIMEOUT_SECONDS = 90.0
 """A change needs an outcome once its peer has been in a connected majority this long, without a new fault."""
 
@@ -54,6 +61,8 @@ class Operator:
         self.requests: list[Request] = []
         self._fleet = fleet
         self._rounds: dict[bytes, int] = {}
+        self._models: dict[bytes, bytes] = {}
+        """The model of each signed Replacement, by SignedChange.data."""
         fleet.start_callbacks.append(self.watch_roster)
 
     def list_spares(self) -> list[Host]:
@@ -132,6 +141,20 @@ class Operator:
         via.loop.spawn_task(self._wait_for_outcome(via, request, skips_drain), "operator")
         return request
 
+    def set_model(self, via: Host, model: bytes, source_round: int | None = None) -> Request:
+        """Do what `hubfleet model set` does. via must have the latest roster."""
+        fleet, ledger = self._fleet, via.ledger
+        model_format = ModelFormat(extract_header(model), fleet.genesis.statistics, ())
+        replacement = Replacement(hashlib.sha256(model).digest(), len(model), model_format, source_round)
+        signed = sign_change(ledger.roster, ledger.round, sign_as_admin, replacement=replacement)
+        self._models[signed.data] = model
+        pruned_round_count = fleet.membership.versions[-1].pruned_round_count
+        fleet.membership.pending[signed.data] = RosterVersion(
+            tuple(fleet.hosts), fleet.settings, pruned_round_count=pruned_round_count
+        )
+        fleet.record_event("operator", f"signs: a model of {len(model)} bytes, from round {source_round}")
+        return self.submit(via, signed)
+
     def has_pending_request(self) -> bool:
         oldest_time = self._fleet.now - 2 * POLL_SECONDS
         return any(
@@ -162,6 +185,10 @@ class Operator:
                     fleet.now,
                 )
                 self._check_progress(via, request, start_time)
+                if view.waiting_for == UPLOAD_STEP:
+                    await asyncio.sleep(UPLOAD_SECONDS)
+                    with suppress(UnavailableError):
+                        await via.peer.changes.add_model(self._models[request.signed.data])
         except HubfleetError as error:
             request.error = error
             for callback in self.refusal_callbacks:
@@ -189,6 +216,8 @@ class Operator:
             data = entry.signed.data
             if index + 1 == len(membership.versions) and data in membership.pending:
                 self._rounds[data] = entry.round
+                if data in self._models:
+                    fleet.history.replacements[entry.round] = self._models[data]
                 self._install(dataclasses.replace(membership.pending[data], first_round=entry.round + 1))
                 for member in entry.signed.decode().members:
                     fleet.all_hosts[member.id].move(member)

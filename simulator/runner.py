@@ -23,6 +23,7 @@ from simulator.faults.changes import ChangeFaults
 from simulator.faults.context import FaultContext
 from simulator.faults.injector import FAULT_WEIGHTS, FaultInjector, get_change_weights, get_copy_weights
 from simulator.faults.links import drop_large_frames
+from simulator.faults.replacements import ReplacementFaults
 from simulator.faults.restores import erase_majority
 from simulator.faults.retention import RetentionFaults
 from simulator.faults.sites import destroy_site, draw_acknowledgement
@@ -52,6 +53,8 @@ FIRST_SYMBOL_FAULT_SEED = 800_000_000
 """Lower seeds lack destroy_replicas."""
 FIRST_CLOCK_FAULT_SEED = 800_000_000
 """Lower seeds lack wrong wall clocks, and the faults that depend on them."""
+FIRST_REPLACEMENT_FAULT_SEED = 1_000_000_000
+"""Lower seeds lack `hubfleet model set`."""
 
 
 @dataclass(frozen=True)
@@ -137,6 +140,10 @@ def run_seed(
         if fault_names or has_site_faults:
             weights = {destroy_site: 1.0} | ({changes.change_acknowledgement: 1.0} if changes else {})
             injectors.append(FaultInjector(FaultContext(simulation, "sites"), weights, fault_names))
+        if fault_names or seed >= FIRST_REPLACEMENT_FAULT_SEED:
+            faults = ReplacementFaults(simulation.operator)
+            weights = {faults.roll_back_model: 1.0, faults.set_model_file: 1.0}
+            injectors.append(FaultInjector(FaultContext(simulation, "replacements"), weights, fault_names))
         if has_absence:
             injectors.append(FaultInjector(FaultContext(simulation, "absence"), {}))
             injectors[-1].start_once(leave_with_updates, 1.0, 5 * context.round_time)

@@ -120,11 +120,16 @@ class Workload:
         """Return False if the outcome is unknown."""
         vector = create_background(self._fleet.config)
         vector[submission.coordinate] = submission.value
+        size = (
+            host.ledger.find_model_format(self._fleet.genesis, submission.base_round)
+            .create_layout()
+            .vector_size
+        )
         try:
             update_id = await host.peer.submit_update(
                 submission.base_round,
                 submission.sample_count,
-                vector.tobytes(),
+                vector.tobytes().ljust(size, b"\0"),
                 {"loss": abs(submission.value)},
                 submission.base_record_hash,
             )

@@ -68,8 +68,12 @@ class ExactlyOnceChecker(Checker):
             self._synced_hosts.setdefault(path, []).append(host)
 
     def list_included_peers(self, last_round: int) -> list[str]:
-        included = self._included_ids.items()
-        return [peer for (peer, _), update_id in included if self.included_rounds[update_id] <= last_round]
+        """Return the owners of the updates in the rounds up to last_round that have its model's history."""
+        return [
+            peer
+            for (peer, base_round), update_id in self._included_ids.items()
+            if self.included_rounds[update_id] <= last_round < self.history.find_replacement_round(base_round)
+        ]
 
     def check_acknowledgement(self, submission: Submission, update_id: str, decided_round: int) -> None:
         if submission.update_id not in (None, update_id):
@@ -112,6 +116,8 @@ class ExactlyOnceChecker(Checker):
                 not host.is_enrolled
                 or is_in_future
                 or is_abandoned
+                or host.ledger.find_model_format(self.fleet.genesis, submission.base_round).header
+                != host.peer.layout.header
                 or (is_new and (is_too_old or later_count >= REFUSED_LATER_KEY_COUNT))
             )
         if not is_justified:
@@ -180,6 +186,11 @@ class ExactlyOnceChecker(Checker):
         """Compare the weights with an independent computation of the aggregation formula."""
         for message in self._limits.check_round(view):
             self.report_violation(f"round {view.round} {message}")
+        replacement = self.history.replacements.get(view.round)
+        if view.is_replaced != (replacement is not None) or replacement not in (None, bytes(model)):
+            self.report_violation(f"round {view.round} does not have the model that the operator has chosen")
+        if replacement:
+            self._weights = safetensors.numpy.load(replacement)[TENSOR_NAME].astype(np.float64)
         expected, magnitude = self._weights, np.abs(self._weights)
         total_sample_count = sum(update.capped_sample_count for update in view.updates)
         for update in view.updates:
@@ -216,8 +227,9 @@ class ExactlyOnceChecker(Checker):
         for update_id, acknowledgement in self.acknowledgements.items():
             _, detail = self._get_expected_state(update_id, max(self.history.views))
             replicas = list(acknowledgement.damage_counts)
+            replacement_round = self.history.find_replacement_round(acknowledgement.submission.base_round)
             settled_round = (
-                self.included_rounds.get(update_id) or self.rejections.get(update_id, [math.inf])[0]
+                self.included_rounds.get(update_id) or self.rejections.get(update_id, [replacement_round])[0]
             )
             if len(replicas) < 2 and settled_round > acknowledgement.decided_round:
                 self.report_violation(
@@ -258,11 +270,10 @@ class ExactlyOnceChecker(Checker):
         for rejected_id, (round_number, reason) in self.rejections.items():
             if rejected_id.startswith(key_prefix) and round_number <= as_of_round:
                 return "rejected", reason if rejected_id == update_id else "superseded"
-        return (
-            ("rejected", "expired")
-            if as_of_round >= self.get_closing_round(submission)
-            else ("deferred", None)
-        )
+        expiry_round = self._get_expiry_round(submission)
+        if self.history.find_replacement_round(submission.base_round) <= min(as_of_round, expiry_round):
+            return "rejected", "model_replaced"
+        return ("rejected", "expired") if as_of_round >= expiry_round else ("deferred", None)
 
     def _has_owner_kept_copy(self, acknowledgement: Acknowledgement) -> bool:
         owner = self.fleet.hosts_by_name[acknowledgement.submission.peer]
@@ -270,6 +281,10 @@ class ExactlyOnceChecker(Checker):
 
     def get_closing_round(self, submission: Submission) -> float:
         """Return the last round that can include submission, by the rounds seen so far. Usually infinite."""
+        replacement_round = self.history.find_replacement_round(submission.base_round)
+        return min(replacement_round - 1, self._get_expiry_round(submission))
+
+    def _get_expiry_round(self, submission: Submission) -> float:
         settling_rounds = self._settling_rounds.get(self.fleet.hosts_by_name[submission.peer].id, {})
         later = [item for item in settling_rounds.items() if item[0] > submission.base_round]
         if len(later) < CLOSING_LATER_KEY_COUNT:

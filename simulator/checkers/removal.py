@@ -1,5 +1,7 @@
 """P3 under removals: an update leaves the fleet with its replicas only if the operator has accepted that."""
 
+import math
+
 from simulator import store
 from simulator.checkers.base import Checker
 from simulator.checkers.p3_exactly_once import Acknowledgement, ExactlyOnceChecker
@@ -28,7 +30,8 @@ class RemovalChecker(Checker):
         replicas = [host for host in self.fleet.all_hosts if path in host.synced_paths]
         damaged = [host for host in replicas if path in host.destroyed_paths]
         replicas = [host for host in replicas if host not in damaged]
-        if any(host.is_enrolled for host in replicas) or (damaged and not replicas):
+        is_replaced = self.history.find_replacement_round(submission.base_round) < math.inf
+        if any(host.is_enrolled for host in replicas) or ((damaged or is_replaced) and not replicas):
             return False
         membership = self.fleet.membership
         removal = next(

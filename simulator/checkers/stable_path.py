@@ -22,6 +22,8 @@ class StablePathChecker(Checker):
         for known_rounds in (self.history.reports, self.history.views):
             for round_number, known in known_rounds.items():
                 rounds_by_hash.setdefault(known.model_hash, []).append(round_number)
+        for round_number, model in self.history.replacements.items():
+            rounds_by_hash.setdefault(store.hash_model(model), []).append(round_number)
         publications, self._unchecked = self._unchecked, []
         waiting_hosts = set()
         for host, model_hash, rollback_count in publications:
@@ -34,7 +36,7 @@ class StablePathChecker(Checker):
             elif max(rounds) < published_round:
                 self.report_violation(f"{host} publishes round {max(rounds)} after round {published_round}")
             else:
-                host.published_round = max(published_round, min(rounds))
+                host.published_round = min(item for item in rounds if item >= published_round)
 
     def list_pending_conditions(self) -> list[str]:
         self.check_deadlines()

@@ -22,10 +22,13 @@ class LimitModel:
         self._latest_counts: dict[str, int] = {}
         self._included: set[Submission] = set()
         self._max_ordinary_value = 0.0
+        self._first_base_round = 0
 
     def check_round(self, view: RoundView) -> Iterator[str]:
         """Yield the violations of view. Call it for each round in order."""
         history = self._fleet.history
+        if view.is_replaced:
+            self._latest_counts, self._first_base_round = {}, view.round
         pairs = [
             (update, submission)
             for update in sorted(view.updates, key=lambda update: update.base_round)
@@ -86,7 +89,7 @@ class LimitModel:
         candidates = {peer: [count] for peer, count in self._latest_counts.items()}
         for (peer, base_round), submissions in self._fleet.history.submissions.items():
             counts = [item.sample_count for item in submissions if item not in self._included]
-            if counts and base_round < round_number:
+            if counts and self._first_base_round <= base_round < round_number:
                 candidates.setdefault(peer, []).extend(counts)
         certain = self._latest_counts.keys() & {
             host.name for host in self._fleet.all_hosts if host.is_enrolled

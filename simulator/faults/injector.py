@@ -8,6 +8,7 @@ from simulator.faults.absences import leave_with_updates
 from simulator.faults.changes import ChangeFaults
 from simulator.faults.context import Fault, FaultContext, Steps
 from simulator.faults.recoveries import RECOVERY_FAULT_NAMES
+from simulator.faults.replacements import ReplacementFaults
 from simulator.faults.retention import RetentionFaults
 from simulator.faults.sites import destroy_site
 from simulator.faults.symbols import destroy_replicas
@@ -90,7 +91,12 @@ def list_fault_names() -> list[str]:
     ]
     names += RECOVERY_FAULT_NAMES
     return sorted(
-        names + [name for name in (*vars(ChangeFaults), *vars(RetentionFaults)) if not name.startswith("_")]
+        names
+        + [
+            name
+            for name in (*vars(ChangeFaults), *vars(RetentionFaults), *vars(ReplacementFaults))
+            if not name.startswith("_")
+        ]
     )
 
 

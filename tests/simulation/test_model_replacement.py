@@ -1,0 +1,169 @@
+"""`hubfleet model set` in a simulated fleet. Simulation.finish checks every model and the state of every update."""
+
+from contextlib import contextmanager
+from dataclasses import replace
+
+import pytest
+
+from hubfleet.ledger.errors import ChangeRefusedError
+from hubfleet.ledger.roster import Settings
+from hubfleet.ledger.settled import SettledKeys
+from simulator import FleetConfig, Simulation, store
+from simulator.config import Site, create_sites
+from simulator.faults.replacements import create_model
+from simulator.runner import run_seed
+from simulator.violation import Violation
+from tests.simulation.fleets import run_to_round
+
+FAULT_NAMES = ("roll_back_model", "set_model_file")
+FAST_CONFIG = FleetConfig(create_sites(3, 3, 2), irregular_update_probability=0.0)
+YARD_CONFIG = FleetConfig(
+    (Site(4, 500.0, 500.0), Site(4, 100.0, 100.0), *[Site(3, 10.0, 50.0)] * 4),
+    Settings(),
+    training_time=30.0,
+    irregular_update_probability=0.0,
+    coordinates_per_peer=1024,
+    chunk_count=64,
+    scaled_model_bytes=80e6,
+    lan_mbit=1000.0,
+)
+
+
+@contextmanager
+def run_fleet(config=FAST_CONFIG, seed=0, round_count=3):
+    with Simulation(config, seed) as simulation:
+        run_to_round(simulation, round_count)
+        yield simulation
+        simulation.finish()
+
+
+def choose_model(simulation, kind):
+    """Return the model and the source round."""
+    if kind == "rollback":
+        return simulation.history.models[1], 1
+    return create_model(simulation, 0.5, simulation.config.coordinate_count // 3), None
+
+
+def set_model(simulation, via, model, source_round=None):
+    simulation.operator.set_model(via, model, source_round)
+    count = len(simulation.history.replacements)
+    simulation.run_until(lambda: len(simulation.history.replacements) > count, 300.0, "the replacement")
+    return max(simulation.history.replacements)
+
+
+def has_published(host, model):
+    return host.disk.files.get_file(store.STABLE_PATH).data == model
+
+
+@pytest.mark.parametrize("kind", ["rollback", "file"])
+@pytest.mark.parametrize("is_pruned", [False, True], ids=["kept", "pruned"])
+def test_updates_of_a_site_that_returns_much_later_are_rejected(kind, is_pruned):
+    config = replace(FAST_CONFIG, settings=Settings(round_period=0.0, collect_timeout=15.0, max_staleness=2))
+    with run_fleet(config) as simulation:
+        site, others = simulation.hosts[6:], simulation.hosts[:6]
+        cut_id = simulation.partition(site, others)
+        simulation.run_for(20.0)
+        update_ids = simulation.call_peer(site[0], lambda peer: peer.list_held_updates())
+        assert update_ids
+        for host in site:
+            host.lose_power()
+        simulation.heal_partition(cut_id)
+        round_number = set_model(simulation, others[0], *choose_model(simulation, kind))
+        simulation.wait_for_round(round_number + 30, others)
+        if is_pruned:
+            signed = simulation.operator.sign_change(others[0], pruned_round_count=round_number + 20)
+            request = simulation.operator.submit(others[0], signed)
+            simulation.run_until(lambda: request.round, 60.0, "the prune")
+        simulation.start_all()
+        simulation.wait_for_round(simulation.history.latest_round + 3, simulation.hosts)
+
+        for host in (site[0], others[0]):
+            for update_id in update_ids:
+                view = simulation.call_peer(host, lambda peer, item=update_id: peer.get_update(item))
+                assert (view.state, view.reason) == ("rejected", "model_replaced")
+        assert not any(site[0].disk.files.find_inode(store.get_update_path(item)) for item in update_ids)
+        assert not site[0].get_status().expired_update_count
+        run_to_round(simulation, last_round := simulation.history.latest_round + 1)
+        assert len(simulation.history.views[last_round].updates) == len(simulation.hosts)
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("via_index", [0, -1], ids=["fast site", "slow site"])
+def test_rollback_of_80_mb_reaches_every_box_within_60_s_at_the_default_period(via_index, seed):
+    with Simulation(YARD_CONFIG, seed) as simulation:
+        run_to_round(simulation, 3)
+        simulation.run_for(45.0 + 100 * seed)
+        model = simulation.history.models[1]
+        simulation.operator.set_model(simulation.hosts[via_index], model, 1)
+        seconds = simulation.run_until(
+            lambda: all(has_published(host, model) for host in simulation.hosts), 600.0, "the rollback"
+        )
+        print("SECONDS", seconds)
+        assert seconds < 60
+
+
+@pytest.mark.parametrize("stop", ["kill", "lose_power", "pause"])
+@pytest.mark.parametrize("role", ["coordinator", "other"])
+def test_rounds_go_on_after_the_loss_of_the_only_copy(role, stop):
+    config = replace(FAST_CONFIG, lan_mbit=100.0, scaled_model_bytes=20e6, chunk_count=16)
+    with run_fleet(config) as simulation:
+        simulation.run_until(lambda: simulation.find_hosts_with_role("coordinator"), 10.0, "a coordinator")
+        coordinator = simulation.find_hosts_with_role("coordinator")[0]
+        via = coordinator if role == "coordinator" else simulation.list_other_hosts([coordinator])[0]
+        simulation.operator.set_model(via, choose_model(simulation, "file")[0])
+        follower = via.peer.components.follower
+        simulation.run_until(
+            lambda: follower.heartbeat and follower.heartbeat.candidate and follower.heartbeat.candidate.model,
+            30.0,
+            "the model to spread",
+        )
+        getattr(via, stop)()
+        round_number = simulation.history.latest_round + 1
+
+        assert simulation.wait_for_round(round_number + 1) < 60
+        assert not simulation.history.replacements
+        assert simulation.history.views[round_number].updates
+
+
+def test_model_that_no_quorum_can_store_is_refused_and_rounds_go_on():
+    with run_fleet() as simulation:
+        for host in simulation.hosts:
+            host.set_space_limit(host.disk.files.count_used_bytes() + 2 * 10**6)
+        simulation.scheduler.ignored_checkers.add("S1")  # The refusal follows two stall timeouts.
+        request = simulation.operator.set_model(simulation.hosts[0], create_model(simulation, 0.5, 10**6))
+        simulation.run_until(lambda: request.error, 300.0, "the refusal")
+        assert isinstance(request.error, ChangeRefusedError)
+        simulation.wait_for_round(simulation.history.latest_round + 2)
+        assert not simulation.history.replacements
+
+
+def test_wiped_restarted_and_new_boxes_follow_two_changes_of_the_format():
+    with run_fleet(replace(FAST_CONFIG, spare_site_indexes=(2,))) as simulation:
+        hosts = simulation.hosts
+        round_number = set_model(simulation, hosts[0], *choose_model(simulation, "file"))
+        simulation.wait_for_round(round_number + 2, hosts)
+        request = simulation.operator.submit(hosts[0], simulation.operator.sign_change(hosts[0], added_count=1))
+        simulation.run_until(lambda: request.round, 60.0, "the enrolment")
+        hosts[1].wipe_disk()
+        hosts[2].kill()
+        run_to_round(simulation, request.round + 3)
+        assert len({host.peer.layout.header for host in simulation.hosts}) == 1
+        round_number = set_model(simulation, hosts[3], *choose_model(simulation, "rollback"))
+
+        assert len(run_to_round(simulation, round_number + 3).updates) == len(simulation.hosts) == 9
+        assert {host.peer.layout.header for host in simulation.hosts} == {simulation.genesis.model_header}
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_random_replacements_under_other_faults(seed):
+    names = (*FAULT_NAMES, "stop_targets", "isolate_targets", "wipe_disks", "prune_rounds")
+    result = run_seed(seed, (5, 9), change_probability=1.0, maintenance_probability=1.0, fault_names=names)
+    assert result.violation is None
+    assert not set(FAULT_NAMES).isdisjoint(result.faults)
+
+
+def test_checker_finds_an_included_update_of_the_replaced_model(monkeypatch):
+    monkeypatch.setattr(SettledKeys, "is_open", SettledKeys.is_unsettled)
+    with pytest.raises(Violation, match=r"includes .* with staleness"), run_fleet() as simulation:
+        simulation.run_for(2.0)
+        set_model(simulation, simulation.hosts[0], *choose_model(simulation, "rollback"))
