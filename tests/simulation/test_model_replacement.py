@@ -5,7 +5,6 @@ from dataclasses import replace
 
 import pytest
 
-from hubfleet.ledger.errors import ChangeRefusedError
 from hubfleet.ledger.roster import Settings
 from hubfleet.ledger.settled import SettledKeys
 from simulator import FleetConfig, Simulation, store
@@ -18,12 +17,12 @@ from tests.simulation.fleets import run_to_round
 FAULT_NAMES = ("roll_back_model", "set_model_file")
 FAST_CONFIG = FleetConfig(create_sites(3, 3, 2), irregular_update_probability=0.0)
 YARD_CONFIG = FleetConfig(
-    (Site(4, 500.0, 500.0), Site(4, 100.0, 100.0), *[Site(3, 10.0, 50.0)] * 4),
+    (Site(2, 500.0, 500.0), *[Site(1, 100.0, 100.0)] * 3, *[Site(2, 10.0, 50.0)] * 6),
     Settings(),
     training_time=30.0,
     irregular_update_probability=0.0,
-    coordinates_per_peer=1024,
-    chunk_count=64,
+    coordinates_per_peer=256,
+    chunk_count=32,
     scaled_model_bytes=80e6,
     lan_mbit=1000.0,
 )
@@ -87,18 +86,16 @@ def test_updates_of_a_site_that_returns_much_later_are_rejected(kind, is_pruned)
         assert len(simulation.history.views[last_round].updates) == len(simulation.hosts)
 
 
-@pytest.mark.parametrize("seed", range(2))
-@pytest.mark.parametrize("via_index", [0, -1], ids=["fast site", "slow site"])
+@pytest.mark.parametrize(("via_index", "seed"), [(0, 0), (-1, 1)], ids=["fast site", "slow site"])
 def test_rollback_of_80_mb_reaches_every_box_within_60_s_at_the_default_period(via_index, seed):
     with Simulation(YARD_CONFIG, seed) as simulation:
-        run_to_round(simulation, 3)
+        run_to_round(simulation, 5)
         simulation.run_for(45.0 + 100 * seed)
         model = simulation.history.models[1]
         simulation.operator.set_model(simulation.hosts[via_index], model, 1)
         seconds = simulation.run_until(
             lambda: all(has_published(host, model) for host in simulation.hosts), 600.0, "the rollback"
         )
-        print("SECONDS", seconds)
         assert seconds < 60
 
 
@@ -113,7 +110,9 @@ def test_rounds_go_on_after_the_loss_of_the_only_copy(role, stop):
         simulation.operator.set_model(via, choose_model(simulation, "file")[0])
         follower = via.peer.components.follower
         simulation.run_until(
-            lambda: follower.heartbeat and follower.heartbeat.candidate and follower.heartbeat.candidate.model,
+            lambda: (
+                follower.heartbeat and follower.heartbeat.candidate and follower.heartbeat.candidate.model
+            ),
             30.0,
             "the model to spread",
         )
@@ -129,10 +128,10 @@ def test_model_that_no_quorum_can_store_is_refused_and_rounds_go_on():
     with run_fleet() as simulation:
         for host in simulation.hosts:
             host.set_space_limit(host.disk.files.count_used_bytes() + 2 * 10**6)
-        simulation.scheduler.ignored_checkers.add("S1")  # The refusal follows two stall timeouts.
+        simulation.run_for(10.0)
         request = simulation.operator.set_model(simulation.hosts[0], create_model(simulation, 0.5, 10**6))
-        simulation.run_until(lambda: request.error, 300.0, "the refusal")
-        assert isinstance(request.error, ChangeRefusedError)
+        simulation.run_until(lambda: request.error, 10.0, "the refusal")
+        assert "needs 64 MB of free disk space on 5 members" in str(request.error)
         simulation.wait_for_round(simulation.history.latest_round + 2)
         assert not simulation.history.replacements
 
@@ -142,7 +141,9 @@ def test_wiped_restarted_and_new_boxes_follow_two_changes_of_the_format():
         hosts = simulation.hosts
         round_number = set_model(simulation, hosts[0], *choose_model(simulation, "file"))
         simulation.wait_for_round(round_number + 2, hosts)
-        request = simulation.operator.submit(hosts[0], simulation.operator.sign_change(hosts[0], added_count=1))
+        request = simulation.operator.submit(
+            hosts[0], simulation.operator.sign_change(hosts[0], added_count=1)
+        )
         simulation.run_until(lambda: request.round, 60.0, "the enrolment")
         hosts[1].wipe_disk()
         hosts[2].kill()

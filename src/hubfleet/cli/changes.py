@@ -13,6 +13,7 @@ from hubfleet.errors import ConfigurationError, HubfleetError, UnavailableError
 from hubfleet.ledger.change import sign_change
 from hubfleet.ledger.errors import ChangeRefusedError
 from hubfleet.ledger.ledger import Ledger
+from hubfleet.membership.changes import UPLOAD_STEP
 from hubfleet.membership.member_drain import DRAIN_STEP
 from hubfleet.provisioning.admin import AdminDirectory
 from hubfleet.provisioning.admin_record import AdminRecord, update_record
@@ -75,10 +76,12 @@ def commit_change(
     *,
     timeout: float = DEFAULT_TIMEOUT_SECONDS,
     skips_drain: bool = False,
+    model: bytes = b"",
     **fields: Any,
 ) -> int:
     """Commit a Change of ledger.roster with fields, and return its round. What it waits for goes to stderr.
 
+    model is that of the field replacement.
     After InvalidSignatureError or ChangeRefusedError nothing has changed. After UnavailableError, which
     is raised at timeout or if the peer stops accepting the request, the outcome is unknown.
     """
@@ -106,7 +109,8 @@ def commit_change(
                 epoch, version = observed.newest_roster
                 save_observation(admin, AdminRecord(epoch.generation, (epoch, version + 1), epoch))
                 return view.round
-            waiting_for = str(view.waiting_for)
+            if (waiting_for := str(view.waiting_for)) == UPLOAD_STEP:
+                client.upload_model(model)
         except UnavailableError as error:
             waiting_for = f"the peer: {error}"
             time.sleep(min(POLL_SECONDS, remaining_seconds))

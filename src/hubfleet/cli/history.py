@@ -241,7 +241,8 @@ def _check_replaceable(client: AdminClient, path: Path, view: RoundView, model_s
         return
     status = client.get_status()
     rounds: list[int] = []
-    if path.stat().st_size == model_size:  # Every round's model has the same size.
+    # Only a replacement changes the size of the model.
+    if path.stat().st_size == model_size or client.get_ledger().roster.replacement_rounds:
         rounds += range(_get_latest_round(client), status.oldest_round - 1, -1)
     with suppress(OSError, ValueError):
         rounds.insert(0, int(os.getxattr(path, ROUND_ATTRIBUTE)))

@@ -13,6 +13,7 @@ from functools import partial
 
 import msgspec
 
+from hubfleet.archive.space import count_working_rounds
 from hubfleet.components import PeerComponents
 from hubfleet.consensus.messages import Heartbeat
 from hubfleet.consensus.paxos import Ballot
@@ -61,7 +62,7 @@ class _Attempt:
     accepted_ballot: Ballot | None = None
     staged_rounds: set[int] = field(default_factory=set)
     expiry_time: float = -math.inf
-    has_checked_round_trips: bool = False
+    has_checked_members: bool = False
     is_running: bool = False
     refusal: ChangeRefusedError | None = None
 
@@ -234,13 +235,12 @@ class Changes:
     ) -> None:
         if attempt.is_inherited:
             attempt.is_inherited, attempt.offered_round = False, self._components.catch_up.highest_round + 1
-        if (
-            attempt.offered_round < 0
-            and not attempt.has_checked_round_trips
-            and roster.settings.heartbeat_interval < self._context.roster.settings.heartbeat_interval
-        ):
-            await self._check_round_trips(attempt.signed, roster)
-            attempt.has_checked_round_trips = True  # heartbeat may be several rounds old by now.
+        if attempt.offered_round < 0 and not attempt.has_checked_members:
+            if roster.settings.heartbeat_interval < self._context.roster.settings.heartbeat_interval:
+                await self._check_round_trips(attempt.signed, roster)
+            if attempt.replacement and attempt.replacement.size > self._components.layout.model_size:
+                await self._check_disk_space(attempt.signed, attempt.replacement, roster)
+            attempt.has_checked_members = True  # heartbeat may be several rounds old by now.
         if len(attempt.staged_rounds) >= MAX_STAGING_COUNT and heartbeat.round > attempt.offered_round:
             if attempt.offered_round <= self._context.ledger.round:
                 raise ChangeRefusedError(
@@ -291,6 +291,23 @@ class Changes:
             raise ChangeRefusedError(
                 f"--heartbeat-interval {interval:g} is below the round-trip time: {len(results)} members answer, "
                 f"and only {count} of them within {interval:g} s"
+            )
+
+    async def _check_disk_space(self, signed: SignedChange, replacement: Replacement, roster: Roster) -> None:
+        """Without a quorum that has the working space for the new model, no change could correct it."""
+        request, size = PrepareChange(signed, Step.QUERY), replacement.size
+        required_bytes = size * count_working_rounds(
+            roster, replacement.format.create_layout().vector_size / size
+        )
+        fetch_state = partial(self._components.history.call, request=request, response_type=PreparationState)
+        states = await collect_responses(roster.by_id, fetch_state, MAX_CONCURRENT_REQUESTS)
+        full_count = sum(
+            item.free_bytes is not None and item.free_bytes < required_bytes for item, _ in states.values()
+        )
+        if full_count and len(states) - full_count < roster.quorum_size:
+            raise ChangeRefusedError(
+                f"the model needs {required_bytes / 1e6:,.0f} MB of free disk space on {roster.quorum_size} members, "
+                f"and {full_count} of the {len(states)} that answer have less"
             )
 
     async def _call_coordinator(

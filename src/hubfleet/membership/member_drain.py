@@ -47,6 +47,7 @@ class PreparationState(Message, frozen=True):
     held_keys: tuple[UpdateKey, ...] = ()
     unreadable_keys: tuple[UpdateKey, ...] = ()
     """The updates that the peer cannot read, and so cannot copy. They are not in pending_count."""
+    free_bytes: int | None = None
 
 
 async def serve_preparation(
@@ -80,6 +81,7 @@ async def serve_preparation(
         sum(not entry.is_unreadable for entry in pending) + is_writing_marker,
         (*_list_keys(held), *unreadable_keys),
         tuple(unreadable_keys),
+        components.archive.space.free_bytes,
     ), b""
 
 

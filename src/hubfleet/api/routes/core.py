@@ -2,7 +2,8 @@
 
 import asyncio
 import json
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
@@ -150,18 +151,31 @@ class Routes:
         )
         metrics = parse_metrics(query["metrics"]) if "metrics" in query else None
         base_hash = parse_record_hash(query["base_record_hash"]) if "base_record_hash" in query else None
-        self._check_body_size(request.content_length or 0)
+        with self._explain_replacement(base_round):
+            self._check_body_size(request.content_length or 0)
         prefix = bytearray()
         while len(prefix) < _PREFIX_BYTES and (chunk := await _read_chunk(request, Slot())):
             prefix += chunk
         async with self._upload_slots.acquire(request) as slot:
-            vector = await asyncio.to_thread(
-                self._peer.layout.decode_delta_file,
-                await self._read_body(request, slot, bytes(prefix)),
-                may_overwrite=True,
-            )
+            with self._explain_replacement(base_round):
+                vector = await asyncio.to_thread(
+                    self._peer.layout.decode_delta_file,
+                    await self._read_body(request, slot, bytes(prefix)),
+                    may_overwrite=True,
+                )
             update_id = await self._peer.submit_update(base_round, sample_count, vector, metrics, base_hash)
         return create_json_response(Acknowledgement(update_id), status=202)
+
+    @contextmanager
+    def _explain_replacement(self, base_round: int) -> Iterator[None]:
+        try:
+            yield
+        except (InvalidUpdateError, BodyTooLargeError) as error:
+            if base_round >= (round_number := self._peer.components.context.roster.last_replacement_round):
+                raise
+            raise InvalidUpdateError(
+                f"round {round_number} has replaced the model of base_round {base_round}, and {error}"
+            ) from None
 
     async def skip_round(self, request: web.Request) -> web.Response:
         await self._peer.submit_skip(_parse_base_round(read_query(request, ("base_round",))))

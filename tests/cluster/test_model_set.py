@@ -1,0 +1,131 @@
+"""`hubfleet model set` on real processes. test_model_operations.py runs it under load."""
+
+import hashlib
+import json
+from contextlib import closing
+
+import numpy as np
+import pytest
+
+from hubfleet.errors import InvalidUpdateError
+from hubfleet.ledger.roster import Settings
+from hubfleet.model.files import decode_file, encode_weights
+from hubfleet.model.kinds import TensorKinds
+from hubfleet.model.ties import View
+from hubfleet.training.synthetic import create_initial_weights
+from tests.cluster.admin_commands import (
+    copy_admin_with_other_key,
+    parse_lines,
+    run_as_admin,
+    run_through_peer,
+)
+from tests.cluster.operated_fleet import OperatedFleet
+from tests.cluster.test_controls import assert_refused, commit
+from tests.cluster.workload import create_tensors, wait_until
+
+
+def test_invalid_commands_change_nothing(create_workload, tmp_path):
+    workload = create_workload()
+    fleet, name = workload.fleet, workload.fleet.names[0]
+    workload.run_rounds(3)
+    commit(fleet, "prune", "--before", 2, "--yes")
+    model = encode_weights(create_tensors(5))
+    files = {
+        "valid": model,
+        "truncated": model[:-1],
+        "empty": b"",
+        "archive": b"PK\x03\x04" + bytes(100),
+        "nan": encode_weights({"weight": np.array([1, np.nan], np.float32)}),
+        "declaration": encode_weights(create_tensors(5), TensorKinds(("missing",)).encode_metadata()),
+    }
+    for file_name, content in files.items():
+        (tmp_path / file_name).write_bytes(content)
+
+    for arguments, text in (
+        ((), "either --round, or --file"),
+        (("--round", 2, "--file", tmp_path / "valid"), "either --round, or --file"),
+        (("--round", 2, "--statistics", "*"), "either --round, or --file"),
+        (("--round", 10**6), "round 1000000"),
+        (("--round", 1), "round 1 was pruned"),
+        (("--file", tmp_path / "missing"), "No such file"),
+        (("--file", tmp_path), "Is a directory"),
+        (("--file", tmp_path / "truncated"), "its header describes"),
+        (("--file", tmp_path / "empty"), "not a valid safetensors file"),
+        (("--file", tmp_path / "archive"), "torch.save"),
+        (("--file", tmp_path / "nan"), "'weight' of the model contains a NaN"),
+        (("--file", tmp_path / "declaration"), "'missing' is not in the model"),
+        (("--file", tmp_path / "valid", "--statistics", "*.ema"), "matches the whole name of no"),
+    ):
+        assert_refused(run_as_admin(fleet, name, "model", "set", *arguments), text)
+    other_admin = copy_admin_with_other_key(fleet)
+    result = run_through_peer(fleet, name, "model", "set", "--round", 2, "--admin-directory", other_admin)
+    assert_refused(result, "admin key")
+    assert workload.get_status(name).roster_version == 1
+
+
+def test_file_brings_its_statistics_and_ties_and_a_rollback_restores_the_earlier_ones(
+    create_workload, tmp_path
+):
+    workload = create_workload()
+    fleet, name = workload.fleet, workload.fleet.names[0]
+    client, ones = fleet.clients[name], np.ones(50_000, np.float32)
+    old_round = workload.run_rounds(2)
+    kinds = TensorKinds(("ema",), ((View("input"), View("output")),))
+    tensors = {"input": ones, "output": ones, "ema": ones[:3], "count": np.array([7])}
+    (path := tmp_path / "new.safetensors").write_bytes(encode_weights(tensors, kinds.encode_metadata()))
+
+    def list_tensors():
+        rows = parse_lines(run_through_peer(fleet, name, "tensors", "--json"))
+        return {row["name"]: (row["kind"], row["tied_to"]) for row in rows}
+
+    new_round = commit(fleet, "model", "set", "--file", path)
+    workload.wait_for_round(new_round, *fleet.names)
+    assert client.get_model_file(new_round) == path.read_bytes()
+    assert list_tensors()["ema"] == ("statistic", None)
+    assert list_tensors()["output"] == ("parameter", "input")
+    with pytest.raises(InvalidUpdateError, match=f"round {new_round} has replaced the model"):
+        client.submit_update(create_tensors(1), base_round=old_round, sample_count=1)
+    with pytest.raises(InvalidUpdateError, match="tied"):
+        client.submit_update(tensors | {"output": 2 * ones}, base_round=new_round, sample_count=1)
+    update_id = client.submit_update(tensors, base_round=new_round, sample_count=1)
+    workload.wait_for_round(
+        trained_round := wait_until(lambda: client.get_update_status(update_id).round, "a commit"), name
+    )
+    trained = decode_file(client.get_model_file(trained_round))
+    assert (trained["output"][0], trained["ema"][0], trained["count"][0]) == (2, 2, 14)
+
+    last_round = commit(fleet, "model", "set", "--round", old_round)
+    workload.wait_for_round(last_round, *fleet.names)
+    assert set(list_tensors()) == set(create_tensors(0))
+    late_id = client.submit_update(create_tensors(1), base_round=old_round, sample_count=1)  # Its shapes fit.
+    assert client.get_update_status(late_id).reason == "model_replaced"
+
+    workload.run_rounds(3)
+    hashes = {number: client.get_round(number).model_hash for number in (0, old_round, new_round, last_round)}
+    assert hashes[last_round] == hashes[old_round]
+    for number, model_hash in hashes.items():
+        parse_lines(run_through_peer(fleet, name, "export", "--round", number, "-o", path, "--json"))
+        assert hashlib.sha256(path.read_bytes()).hexdigest() == model_hash
+
+
+def test_box_whose_trainer_does_not_fit_says_so_and_keeps_voting(tmp_path):
+    with closing(
+        OperatedFleet(tmp_path, {"a": 2, "b": 1}, Settings(0.5, 4.0, heartbeat_interval=0.4))
+    ) as fleet:
+        fleet.provision(fleet.names, encode_weights(create_initial_weights(2000)))
+        fleet.start("a-1", trainer="synthetic")
+        fleet.start("a-2", "b-1", trainer="noop")
+        client = fleet.clients["a-1"]
+        client.wait_for_round(2, 60)
+        (tmp_path / "new.safetensors").write_bytes(encode_weights(create_tensors(0)))
+
+        new_round = json.loads(fleet.run_script("hubfleet model set --file new.safetensors --json"))["round"]
+        client.wait_for_round(new_round + 3, 60)
+        assert "needs the synthetic model" in client.get_status().trainer_error
+        view = client.get_round(new_round + 3)
+        assert (view.voters, {update.peer for update in view.updates}) == (fleet.names, {"a-2", "b-1"})
+
+        fleet.run_script("hubfleet model set --round 1")
+        wait_until(
+            lambda: client.get_status().round and not client.get_status().trainer_error, "it trains again"
+        )
