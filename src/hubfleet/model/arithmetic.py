@@ -9,7 +9,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from hubfleet.model.header import Array, DType, is_bfloat16
+from hubfleet.model.header import Array, DType, is_bfloat16, is_float_dtype
 
 BLOCK_LENGTH = 2**15
 FLOAT64_MAX = float(np.finfo(np.float64).max)
@@ -130,10 +130,18 @@ def subtract_floats(values: Array, base: Array, output: Array) -> None:
         np.subtract(values, base, out=output, dtype=dtype)
 
 
-def add_floats(base: Array, delta: Array, output: Array, round_number: int) -> None:
+def add_values(base: Array, delta: Array, output: Array, round_number: int, first_index: int) -> None:
+    """Call add_floats or add_integers. output shares no memory with base."""
+    if is_float_dtype(base.dtype):
+        add_floats(base, delta, output, round_number, first_index)
+    else:
+        add_integers(base, delta, output)
+
+
+def add_floats(base: Array, delta: Array, output: Array, round_number: int, first_index: int = 0) -> None:
     """Store base + delta in output, saturating. Raises ValueError for a NaN.
 
-    A 16-bit base is one whole tensor, and round_number selects its dither.
+    A 16-bit base is the part of one tensor from first_index, and round_number selects its dither.
     """
     limit = BFLOAT16_MAX if is_bfloat16(base.dtype) else float(np.finfo(base.dtype).max)
     scratch = None if base.dtype == delta.dtype else np.empty(min(len(base), BLOCK_LENGTH), np.float64)
@@ -148,7 +156,8 @@ def add_floats(base: Array, delta: Array, output: Array, round_number: int) -> N
                     raise ValueError("the model or the delta contains a NaN")
                 total.clip(-limit, limit, out=total)
             if scratch is not None:
-                output[block] = _round_with_dither(total, base.dtype, compute_dither(block, round_number))
+                indices = slice(first_index + block.start, first_index + block.stop)
+                output[block] = _round_with_dither(total, base.dtype, compute_dither(indices, round_number))
 
 
 def compute_dither(indices: slice, round_number: int) -> Array:

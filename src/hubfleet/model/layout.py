@@ -4,8 +4,9 @@ A vector is a delta as flat bytes. The float64 section comes first and holds the
 tensors. The float32 section holds the float32, float16 and bfloat16 tensors. Each is in file order.
 """
 
+import bisect
 import math
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import TypeAlias
@@ -76,6 +77,7 @@ class Layout:
         self.is_float32 = all(tensor.dtype == _FLOAT32 for tensor in parsed.tensors)
         """Whether a vector has the same layout as the model file after its header."""
         self._merged_segments = _merge_segments(self._segments.values())
+        self._merged_offsets = [segment.vector_offset for segment in self._merged_segments]
 
     def _append_section(self, tensors: Iterable[Tensor], vector_dtype: DType, offset: int) -> int:
         for tensor in tensors:
@@ -331,22 +333,38 @@ class Layout:
         if len(vector) != self.vector_size:
             raise ValueError(f"vector has {len(vector)} bytes, expected {self.vector_size}")
         result = arithmetic.allocate_buffer(self.model_size)
-        result[: len(self.header)] = self.header
-        for segment in self._merged_segments:
-            base, output = segment.tensor.get_values(model), segment.tensor.get_values(result)
-            if segment.is_float:
-                arithmetic.add_floats(base, segment.get_delta(vector), output, round_number)
-            else:
-                arithmetic.add_integers(base, segment.get_delta(vector), output)
-        for tensor in (self._segments[name].tensor for name in self.statistics):
-            arithmetic.clear_negative_residues(tensor.get_values(model), tensor.get_values(result))
-        if self.ties:  # Both the dither and the groups of an 8-bit batch depend on the order of the values.
-            copy_tied_values(self.ties, self.decode_weights(result))
+        result[:] = model
+        for values, delta, first_index in self.iterate_pairs(result, 0, vector):
+            arithmetic.add_values(values.copy(), delta, values, round_number, first_index)
+        self.finish_addition(result, self.list_statistics(model))
         return result
 
+    def iterate_pairs(self, model: Buffer, offset: int, data: Buffer) -> Iterator[tuple[Array, Array, int]]:
+        """Yield blocks of model, each with its part of data, the range of a vector from offset, and its first index."""
+        offsets, stop = self._merged_offsets, offset + len(data)
+        for segment in self._merged_segments[
+            bisect.bisect_right(offsets, offset) - 1 : bisect.bisect_left(offsets, stop)
+        ]:
+            size, start = segment.vector_dtype.itemsize, max(offset, segment.vector_offset)
+            first_index = (start - segment.vector_offset) // size
+            values = segment.tensor.get_values(model)[first_index : (stop - segment.vector_offset) // size]
+            delta = np.frombuffer(data, segment.vector_dtype, len(values), start - offset)
+            for block in arithmetic.iterate_blocks(len(values)):
+                yield values[block], delta[block], first_index + block.start
+
+    def list_statistics(self, model: Buffer) -> list[Array]:
+        """Return flat views of the statistics in model."""
+        return [self._segments[name].tensor.get_values(model) for name in sorted(self.statistics)]
+
+    def finish_addition(self, model: Buffer, parent_statistics: Sequence[Array]) -> None:
+        """Change model, to which a whole vector has been added, into the result of apply_delta."""
+        for base, values in zip(parent_statistics, self.list_statistics(model), strict=True):
+            arithmetic.clear_negative_residues(base, values)
+        if self.ties:  # The dither depends on the order of the values, and a tied copy has no delta.
+            copy_tied_values(self.ties, self.decode_weights(model))
+
     def has_same_statistics(self, model: Buffer, other_model: Buffer) -> bool:
-        tensors = (self._segments[name].tensor for name in self.statistics)
-        return all(np.array_equal(item.get_values(model), item.get_values(other_model)) for item in tensors)
+        return all(map(np.array_equal, self.list_statistics(model), self.list_statistics(other_model)))
 
     def _check_model(self, model: Buffer) -> None:
         if len(model) != self.model_size:
