@@ -56,6 +56,8 @@ class RoundResult(msgspec.Struct):
     max_handled_messages_per_second: float
     max_wan_bytes: float
     """Sent and received by the busiest peer."""
+    roles: dict[str, dict[str, float]] = {}
+    """See RoleMeter.close_round."""
 
 
 class ElectionResult(msgspec.Struct):

@@ -15,6 +15,7 @@ import msgspec
 from benchmarks.scale.meters import ArrivalMeter, ElectionMeter, LoadMeter
 from benchmarks.scale.outages import Outages
 from benchmarks.scale.results import Parameters, RoundResult, RunResult, Usage, write_result
+from benchmarks.scale.roles import RoleMeter
 from hubfleet.ledger.record import MAX_CHUNK_BYTES
 from hubfleet.ledger.roster import Settings
 from hubfleet.provisioning.link_bound import compute_link_bound
@@ -93,6 +94,7 @@ class Run:
         self._outages = Outages(simulation)
         self._load = LoadMeter(simulation)
         self._elections = ElectionMeter(simulation)
+        self._roles = RoleMeter(simulation)
         self._arrivals = ArrivalMeter(simulation, self._outages.latest_kinds)
         self._rounds: list[RoundResult] = []
         self._first_usage = self._usage = self._load.read_usage()
@@ -102,7 +104,7 @@ class Run:
     def execute(self) -> RunResult:
         simulation, parameters = self.simulation, self._parameters
         faulty_round_count = parameters.round_count - HEALED_ROUND_COUNT
-        with simulation, self._elections.observe_cycles():
+        with simulation, self._elections.observe_cycles(), self._roles.observe_peers():
             try:
                 self._poll_rounds()
                 simulation.start_all()
@@ -146,6 +148,9 @@ class Run:
             max_handled_message_count=float((handled_counts - self._handled_counts).max()),
             max_handled_messages_per_second=load.pop_peak_rate(),
             max_wan_bytes=float((change.wan_sent_bytes + change.wan_received_bytes).max()),
+            roles=self._roles.close_round(
+                number, simulation.history.views[number].hubs, handled_counts - self._handled_counts
+            ),
         )
         self._rounds.append(result)
         self._elections.close_round(number)

@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from benchmarks.scale.outages import SECONDS_PER_DAY
-from benchmarks.scale.results import RunResult, Usage
+from benchmarks.scale.results import RoundResult, RunResult, Usage
 from testbed.recording import summarize_latencies
 
 DAYS_PER_MONTH = 30
@@ -66,9 +66,19 @@ def summarize_results(results: Sequence[RunResult]) -> dict[str, Any]:
             item.max_handled_messages_per_second for item in rounds
         ),
         "busiest_peer_wan_gb_per_round": _describe(item.max_wan_bytes / GIGABYTE for item in rounds),
+        **_summarize_roles(rounds),
         # Round 2 commits early, so the time of a short run would overstate the rounds per day.
         **_summarize_costs(results, max(seconds, len(rounds) * results[0].parameters.round_period)),
         "message_types_per_peer_per_round": _summarize_message_types(results, len(rounds)),
+    }
+
+
+def _summarize_roles(rounds: Sequence[RoundResult]) -> dict[str, dict[str, float]]:
+    """Return the median over rounds of each measure of each role."""
+    roles = _concatenate_lists({role: [measures] for role, measures in item.roles.items()} for item in rounds)
+    return {
+        f"{role}_per_round": {name: float(np.median([item[name] for item in items])) for name in items[0]}
+        for role, items in roles.items()
     }
 
 
@@ -101,8 +111,8 @@ def _summarize_message_types(results: Sequence[RunResult], round_count: int) -> 
     }
 
 
-def _concatenate_lists(mappings: Iterable[dict[str, list[float]]]) -> dict[str, list[float]]:
-    merged: dict[str, list[float]] = defaultdict(list)
+def _concatenate_lists(mappings: Iterable[dict[str, list[Any]]]) -> dict[str, list[Any]]:
+    merged: dict[str, list[Any]] = defaultdict(list)
     for mapping in mappings:
         for key, values in mapping.items():
             merged[key] += values
