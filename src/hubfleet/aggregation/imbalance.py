@@ -4,28 +4,30 @@ If honest norms grow with the model's error, as in least squares, peers that out
 and stay below any multiple of the median. See journal/faulty-updates.md.
 """
 
-import statistics
-from collections.abc import Mapping
+import math
+
+import numpy as np
+
+from hubfleet.ledger.size_history import Table
 
 MAX_GROWTH_RATIO = 2.0
 MIN_IMBALANCE = 0.5
 """At 1, the outgrown peers can just undo the steps of the others."""
 
 
-def is_imbalanced(
-    norms: Mapping[int, float], first_norms: Mapping[int, float], counts: Mapping[int, int]
-) -> bool:
+def find_medians(values: Table, default: float = math.inf) -> tuple[float, float]:
+    """Return the lower and the upper median of the non-zero values."""
+    ordered = np.sort(values[values > 0]) if values.any() else [default]
+    return float(ordered[(len(ordered) - 1) // 2]), float(ordered[len(ordered) // 2])
+
+
+def is_imbalanced(norms: Table, first_norms: Table, counts: Table) -> bool:
     """Return whether peers whose norms neither their counts nor their first norms explain outweigh the rest."""
-    if not (peers := sorted(norms.keys() & first_norms.keys() & counts.keys())):
-        return False
-    median, first_median, median_count = (
-        statistics.median_low(values[peer] for peer in peers) for values in (norms, first_norms, counts)
+    is_known = (norms > 0) & (first_norms > 0) & (counts > 0)
+    norms, first_norms, counts = norms[is_known], first_norms[is_known], counts[is_known]
+    ratios = np.maximum(counts / find_medians(counts)[0], first_norms / find_medians(first_norms)[0])
+    is_outgrown = norms > MAX_GROWTH_RATIO * np.maximum(1.0, ratios) * find_medians(norms)[0]
+    weights = counts * norms
+    return math.fsum(weights[is_outgrown].tolist()) > MIN_IMBALANCE * math.fsum(
+        weights[~is_outgrown].tolist()
     )
-    outgrown_sum = other_sum = 0.0
-    for peer in peers:
-        usual_ratio = max(1.0, counts[peer] / median_count, first_norms[peer] / first_median)
-        if norms[peer] > MAX_GROWTH_RATIO * usual_ratio * median:
-            outgrown_sum += counts[peer] * norms[peer]
-        else:
-            other_sum += counts[peer] * norms[peer]
-    return outgrown_sum > MIN_IMBALANCE * other_sum

@@ -3,22 +3,24 @@
 Settings.max_update_norm is the only bound. The other limits are heuristics, since the updates themselves move them.
 Every median is over the enrolled peers that have ever sent a non-zero value, with the latest value of each: from
 the open round, or else from the last record. A minority therefore cannot move a limit directly, whatever it
-sends and however few others are in its round. See journal/faulty-updates.md for the experiments behind the constants.
+sends and however few others are in its round. Every relay computes them, so they use arrays by peer id.
+See journal/faulty-updates.md for the experiments behind the constants.
 """
 
 import math
-import statistics
-from collections.abc import Collection, Iterable, Mapping, Sequence
+import operator
+from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple, Self, TypeVar
 
 import msgspec
+import numpy as np
 
-from hubfleet.aggregation.imbalance import MAX_GROWTH_RATIO, is_imbalanced
+from hubfleet.aggregation.imbalance import MAX_GROWTH_RATIO, find_medians, is_imbalanced
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, make_bitmap
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Adjustment, Update
-from hubfleet.ledger.size_history import SizeHistory, decode_table, encode_counts, encode_table
+from hubfleet.ledger.size_history import SizeHistory, Table, decode_table, encode_counts, encode_table
 from hubfleet.model.layout import Layout
 
 MAX_COUNT_RATIO = 100
@@ -39,7 +41,6 @@ MAX_SHARED_FACTOR_RATIO = 8.0
 """For the clip factors of one batch. Twice batching.MAX_NORM_RATIO, since a relay has other medians."""
 
 _Item = TypeVar("_Item")
-_Number = TypeVar("_Number", int, float)
 
 
 class NormKind(NamedTuple):
@@ -67,8 +68,8 @@ class MeasuredUpdate(NamedTuple):
 
 @dataclass(frozen=True)
 class _NormLimit:
-    values: dict[int, float]
-    first_values: dict[int, float]
+    values: Table
+    first_values: Table
     peak: float
     threshold: float
     """The largest ordinary norm for an update with the median count."""
@@ -96,18 +97,18 @@ def _compute_norm_growth(count_ratio: float) -> float:
     return max(1.0, math.sqrt(count_ratio), count_ratio / math.sqrt(MAX_COUNT_RATIO))
 
 
-def _compute_median_ratio(values: Collection[float], min_ratio: float) -> float:
+def _compute_median_ratio(values: Table, min_ratio: float) -> float:
     """Return the largest ordinary multiple of the median of values, from min_ratio to its square.
 
     A large, uneven fleet has a long tail, which the deviations of its majority predict. Values that are beyond
     min_ratio do not count for that, and one peer never gets more weight than in a fleet of REFERENCE_PEER_COUNT.
     """
-    if len(values) <= REFERENCE_PEER_COUNT:
+    if len(values := values[values > 0]) <= REFERENCE_PEER_COUNT:
         return min_ratio
-    median = statistics.median_low(values)
-    central = [value for value in values if median / min_ratio <= value <= median * min_ratio]
-    median = statistics.median_low(central)
-    deviation = statistics.median_low(max(value / median, median / value) for value in central)
+    median, _ = find_medians(values)
+    central = values[(median / min_ratio <= values) & (values <= median * min_ratio)]
+    median, _ = find_medians(central)
+    deviation, _ = find_medians(np.maximum(central / median, median / central))
     max_ratio = min_ratio * min(min_ratio, len(values) / REFERENCE_PEER_COUNT)
     return max(min_ratio, min(max_ratio, math.prod([deviation] * SPREAD_EXPONENT)))
 
@@ -127,16 +128,21 @@ class Limits:
         self._max_update_norm = max_update_norm
         self._history = history
         self._peer_ids = peer_ids
+        self._is_enrolled = np.bincount(np.fromiter(peer_ids, int), minlength=1) > 0
         self._updates = sorted(updates, key=lambda item: item.update.base_round)
-        self._counts = self._merge_values(
-            dict(enumerate(history.sample_counts)), [update.sample_count for update, _ in self._updates]
-        )
-        counts: list[float] = [*self._counts.values()] or [math.inf]
-        self.max_sample_count = _compute_median_ratio(counts, MAX_COUNT_RATIO) * statistics.median(counts)
-        self._capped_count = MAX_COUNT_RATIO * statistics.median(counts)
-        self._usual_count = statistics.median_low(counts)
-        self._upper_median_count = statistics.median_high(counts)
-        self._norm_limits = [self._compute_norm_limit(index, value_count) for index in range(len(NORM_KINDS))]
+        self._owners = np.array([update.peer for update, _ in self._updates], int)
+        counts = np.array([update.sample_count for update, _ in self._updates], float)
+        self._counts = self._merge_values(self._select_enrolled(history.sample_counts), counts)
+        self._usual_count, self._upper_median_count = find_medians(self._counts)
+        median_count = (self._usual_count + self._upper_median_count) / 2
+        self.max_sample_count = _compute_median_ratio(self._counts, MAX_COUNT_RATIO) * median_count
+        self._capped_count = MAX_COUNT_RATIO * median_count
+        with np.errstate(over="ignore", under="ignore"):
+            self._norm_limits = [
+                self._compute_norm_limit(index, value_count) for index in range(len(NORM_KINDS))
+            ]
+        self._small_norms = [min(limit.threshold, limit.max_norm) for limit in self._norm_limits]
+        self._small_norms[0] = min(self._small_norms[0], max_update_norm)
 
     @classmethod
     def from_ledger(cls, ledger: Ledger, updates: Iterable[MeasuredUpdate], layout: Layout) -> Self:
@@ -149,27 +155,34 @@ class Limits:
             history = msgspec.structs.replace(history, norm_tables=(), peak_norms=())
         return cls(history, updates, ledger.roster.by_id, layout.value_count, max_update_norm)
 
-    def _merge_values(self, known: dict[int, _Number], values: Sequence[_Number]) -> dict[int, _Number]:
+    def _select_enrolled(self, values: Sequence[float] | Table) -> Table:
+        """values is by peer id. The result has the length of _is_enrolled."""
+        table = np.zeros(size := len(self._is_enrolled))
+        table[: len(values)] = values[:size]
+        return np.where(self._is_enrolled, table, 0.0)
+
+    def _merge_values(self, known: Table, values: Table) -> Table:
         """values has one item for each update. A zero says nothing about the usual size."""
-        latest = {
-            update.peer: value for (update, _), value in zip(self._updates, values, strict=True) if value
-        }
-        return {peer: value for peer, value in (known | latest).items() if value and peer in self._peer_ids}
+        owners, indexes = np.unique(self._owners[values > 0][::-1], return_index=True)
+        merged = np.pad(known, (0, owners.max(initial=0)))
+        merged[owners] = values[values > 0][::-1][indexes]
+        return self._select_enrolled(merged)
 
     def _compute_norm_limit(self, index: int, value_count: int) -> _NormLimit:
         kind, history = NORM_KINDS[index], self._history
         peak = _get_item(history.peak_norms, index, 0.0)
         max_norm = kind.max_rms * math.sqrt(value_count)
-        norms = [_get_item(norms, index, 0.0) for _, norms in self._updates]
-        previous_values = decode_table(_get_item(history.norm_tables, index, b""))
-        values = self._merge_values(previous_values, [norm if norm <= max_norm else 0.0 for norm in norms])
-        descending = sorted(values.values(), reverse=True)
-        median = statistics.median_low(descending or [math.inf])
+        norms = np.array([_get_item(norms, index, 0.0) for _, norms in self._updates], float)
+        norms[norms > max_norm] = 0.0
+        previous_values = self._select_enrolled(decode_table(_get_item(history.norm_tables, index, b"")))
+        values = self._merge_values(previous_values, norms)
+        descending = np.sort(values[values > 0])[::-1]
+        median, _ = find_medians(descending)
         median_ratio = _compute_median_ratio(descending, MAX_MEDIAN_RATIO)
         # The peak needs a majority, which may never train, or only after convergence.
-        known = decode_table(_get_item(history.first_norm_tables, index, b""))
-        first_values = {peer: known.get(peer, value) for peer, value in values.items()}
-        early_norm = max(peak, statistics.median_low(first_values.values() or [0.0]))
+        known = self._select_enrolled(decode_table(_get_item(history.first_norm_tables, index, b"")))
+        first_values = np.where((known > 0) & (values > 0), known, values)
+        early_norm = max(peak, find_medians(first_values, 0.0)[0])
         # A minority that is clipped at held_threshold cannot raise the median that far.
         held_threshold = kind.tolerance * median_ratio * early_norm
         is_held = median < held_threshold and all(
@@ -177,10 +190,9 @@ class Limits:
         )
         if not is_held and len(descending) > (majority_index := len(self._peer_ids) // 2):
             # Remembered norms are no new evidence, or each empty round would repeat a diverged one.
-            pairs = zip(self._updates, norms, strict=True)
-            sender_count = len({item.update.peer for item, norm in pairs if peak < norm <= max_norm})
+            sender_count = len(set(self._owners[norms > peak].tolist()))
             growth = 1 + (MAX_PEAK_GROWTH - 1) * min(1.0, sender_count / (majority_index + 1))
-            peak = max(peak, min(descending[majority_index], growth * peak or math.inf))
+            peak = max(peak, min(float(descending[majority_index]), growth * peak or math.inf))
             early_norm = max(early_norm, peak)
         if not peak:
             max_norm = kind.max_unconfirmed_rms * math.sqrt(value_count)
@@ -188,9 +200,7 @@ class Limits:
         if is_held:
             threshold = min(threshold, max(held_threshold, MAX_GROWTH_RATIO * median))
         magnitude = _get_item(history.model_magnitudes, index, 0.0)
-        large_norms = [
-            norm for peer, norm in values.items() if self._counts.get(peer, 0) >= self._upper_median_count
-        ]
+        _, large_norm = find_medians(values[self._counts >= self._upper_median_count], 0.0)
         return _NormLimit(
             values,
             first_values,
@@ -200,7 +210,7 @@ class Limits:
             max_norm=max_norm if self._peer_ids else math.inf,
             floor=FLOOR_MAGNITUDES * magnitude,
             model_norm=magnitude * math.sqrt(value_count),
-            large_half_ratio=max(1.0, statistics.median_high(large_norms or [0.0]) / median),
+            large_half_ratio=max(1.0, large_norm / median),
         )
 
     def _compute_threshold_factor(self, update: Update, limit: _NormLimit) -> float:
@@ -212,6 +222,11 @@ class Limits:
         upper_growth = _compute_norm_growth(update.sample_count / self._upper_median_count)
         growth = min(_compute_norm_growth(ratio), limit.large_half_ratio * upper_growth)
         return max(math.sqrt(ratio), growth)
+
+    def _is_small(self, item: MeasuredUpdate) -> bool:
+        """A fast test that implies is_ordinary, since no threshold factor is below 1. Most updates pass it."""
+        is_capped = item.update.sample_count > self.max_sample_count
+        return not is_capped and all(map(operator.le, item.norms, self._small_norms))
 
     def find_rejection_reason(self, item: MeasuredUpdate) -> str | None:
         for kind, limit, norm in zip(NORM_KINDS, self._norm_limits, item.norms, strict=False):
@@ -230,6 +245,8 @@ class Limits:
         return norm / limit.threshold / self._compute_threshold_factor(update, limit)
 
     def compute_clip_factor(self, item: MeasuredUpdate) -> float:
+        if self._is_small(item):
+            return 1.0
         pairs = zip(self._norm_limits, item.norms, strict=False)
         exceeded = [pair for pair in pairs if self._compute_excess(item.update, *pair) > 1]
         factor = self._max_update_norm / item.norms[0] if self.exceeds_max_norm(item) else 1.0
@@ -246,6 +263,8 @@ class Limits:
 
     def can_weight_together(self, batch: Sequence[MeasuredUpdate]) -> bool:
         """Return whether one coefficient serves the sample-weighted mean of batch, or all of it is rejected."""
+        if all(map(self._is_small, batch)):
+            return True
         rejected_count = sum(self.find_rejection_reason(item) is not None for item in batch)
         if rejected_count or len(batch) == 1:
             return rejected_count in (0, len(batch))
@@ -281,21 +300,23 @@ class Limits:
     def build_history(self) -> SizeHistory:
         """Return the history for this round's record."""
         latest = {item.update.peer: item for item in self._updates}
-        capped = {peer: item.update.sample_count > self.max_sample_count for peer, item in latest.items()}
-        clipped = {
-            peer: self.compute_clip_factor(item) < 1 or self.find_rejection_reason(item) is not None
-            for peer, item in latest.items()
-        }
+        large = [item for item in latest.values() if not self._is_small(item)]
+        capped = [item for item in large if item.update.sample_count > self.max_sample_count]
+        clipped = [
+            item for item in large if self.compute_clip_factor(item) < 1 or self.find_rejection_reason(item)
+        ]
+        senders, enrolled = make_bitmap(latest), make_bitmap(self._peer_ids)
+
+        def update_bitmap(data: bytes, items: Iterable[MeasuredUpdate]) -> bytes:
+            owners = make_bitmap(item.update.peer for item in items)
+            return encode_bitmap((decode_bitmap(data) & ~senders | owners) & enrolled)
+
         return SizeHistory(
             encode_counts(self._counts),
             tuple(encode_table(limit.values) for limit in self._norm_limits),
             tuple(limit.peak for limit in self._norm_limits),
-            self._update_bitmap(self._history.capped_peers, capped),
-            self._update_bitmap(self._history.clipped_peers, clipped),
+            update_bitmap(self._history.capped_peers, capped),
+            update_bitmap(self._history.clipped_peers, clipped),
             tuple(encode_table(limit.first_values) for limit in self._norm_limits),
             self._history.model_magnitudes,
         )
-
-    def _update_bitmap(self, data: bytes, bits: Mapping[int, bool]) -> bytes:
-        kept = decode_bitmap(data) & ~make_bitmap(bits)
-        return encode_bitmap((kept | make_bitmap(filter(bits.get, bits))) & make_bitmap(self._peer_ids))

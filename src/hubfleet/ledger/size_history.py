@@ -1,22 +1,25 @@
 """A record's statistics on the sizes of the peers' updates. aggregation/limits.py maintains them."""
 
-import bisect
 import decimal
 import functools
-import math
 from collections.abc import Mapping, Sequence
+from typing import TypeAlias
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from hubfleet.ledger.bitmap import decode_bitmap, list_bits
 
 _CODES_PER_OCTAVE = 256
 _CODE_OF_ONE = 2**15
 
+Table: TypeAlias = NDArray[np.float64]
+"""By peer id, a positive value, or 0 if the peer has none."""
+
 
 class SizeHistory(msgspec.Struct, frozen=True, array_like=True):
-    """A table has a non-zero value for each peer that has sent one. See encode_table."""
+    """See encode_table for the format of the tables."""
 
     sample_counts: tuple[int, ...] = ()
     """By peer id: the latest count, or 0. Exact, since the cap is a multiple of their median."""
@@ -38,36 +41,36 @@ class SizeHistory(msgspec.Struct, frozen=True, array_like=True):
         return msgspec.structs.replace(self, model_magnitudes=self.model_magnitudes or tuple(magnitudes))
 
 
-def encode_counts(counts: Mapping[int, int]) -> tuple[int, ...]:
-    return tuple(counts.get(peer_id, 0) for peer_id in range(max(counts, default=-1) + 1))
+def build_table(values: Mapping[int, float]) -> Table:
+    table = np.zeros(max(values, default=-1) + 1)
+    table[list(values)] = list(values.values())
+    return table
+
+
+def encode_counts(counts: Table) -> tuple[int, ...]:
+    return tuple(np.trim_zeros(counts, "b").astype(np.int64).tolist())
 
 
 @functools.cache
-def _list_mantissas() -> list[float]:
+def _compute_mantissas() -> Table:
     """Return 2^(index / _CODES_PER_OCTAVE) for one octave. Unlike pow and log2, decimal is the same on every peer."""
     context = decimal.Context(prec=30)
-    return [
-        float(context.power(2, context.divide(index, _CODES_PER_OCTAVE)))
-        for index in range(_CODES_PER_OCTAVE)
-    ]
+    exponents = (context.divide(index, _CODES_PER_OCTAVE) for index in range(_CODES_PER_OCTAVE))
+    return np.array([float(context.power(2, exponent)) for exponent in exponents])
 
 
-def encode_table(values: Mapping[int, float]) -> bytes:
+def encode_table(table: Table) -> bytes:
     """Return 2 bytes for each peer id: the logarithm of its positive value, rounded up by at most 0.3%, or 0."""
-    codes = np.zeros(max(values, default=-1) + 1, "<u2")
-    for peer_id, value in values.items():
-        fraction, exponent = math.frexp(value)
-        index = bisect.bisect_left(_list_mantissas(), 2 * fraction)
-        code = _CODE_OF_ONE + (exponent - 1) * _CODES_PER_OCTAVE + index
-        codes[peer_id] = min(max(code, 1), 2**16 - 1)
-    return codes.tobytes()
+    fractions, exponents = np.frexp(np.trim_zeros(table, "b"))
+    indexes = np.searchsorted(_compute_mantissas(), 2 * fractions)
+    codes = np.clip(_CODE_OF_ONE + (exponents - 1) * _CODES_PER_OCTAVE + indexes, 1, 2**16 - 1)
+    return np.where(fractions, codes, 0).astype("<u2").tobytes()
 
 
-def decode_table(table: bytes) -> dict[int, float]:
-    codes = enumerate(np.frombuffer(table, "<u2").tolist())
-    parts = {peer_id: divmod(code - _CODE_OF_ONE, _CODES_PER_OCTAVE) for peer_id, code in codes if code}
-    mantissas = _list_mantissas()
-    return {peer_id: math.ldexp(mantissas[index], exponent) for peer_id, (exponent, index) in parts.items()}
+def decode_table(data: bytes) -> Table:
+    codes = np.frombuffer(data, "<u2").astype(np.int32)
+    exponents, indexes = np.divmod(codes - _CODE_OF_ONE, _CODES_PER_OCTAVE)
+    return np.where(codes, np.ldexp(_compute_mantissas()[indexes], exponents), 0.0)
 
 
 class LegacyScale(msgspec.Struct, frozen=True, array_like=True):
@@ -87,7 +90,7 @@ def convert_legacy_scales(scales: Sequence[LegacyScale]) -> SizeHistory:
     for scale in scales:
         peer_ids = [peer_id for peer_id, _, _ in scale.samples]
         peer_ids += list_bits(decode_bitmap(scale.contributors[0]) | decode_bitmap(scale.contributors[1]))
-        tables.append(dict.fromkeys(peer_ids, scale.medians[-1][1]) if scale.medians else {})
+        tables.append(build_table(dict.fromkeys(peer_ids, scale.medians[-1][1]) if scale.medians else {}))
         peaks.append(scale.medians[0][1] if scale.medians else 0.0)
-    counts = {peer_id: round(count) for peer_id, count in tables.pop().items()} if tables else {}
+    counts = tables.pop().round() if tables else np.zeros(0)
     return SizeHistory(encode_counts(counts), tuple(map(encode_table, tables)), tuple(peaks[:-1]))

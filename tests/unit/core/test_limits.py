@@ -15,7 +15,7 @@ from hubfleet.aggregation.manifest import MAX_METRIC_COUNT, Manifest, merge_metr
 from hubfleet.codec.checksum import Checksum
 from hubfleet.ledger.bitmap import decode_bitmap, list_bits
 from hubfleet.ledger.record import Commit, EncodedRecord, Update
-from hubfleet.ledger.size_history import LegacyScale, decode_table, encode_table
+from hubfleet.ledger.size_history import LegacyScale, build_table, decode_table, encode_table
 from hubfleet.model.files import encode_weights
 from hubfleet.model.header import extract_header
 from hubfleet.model.layout import Layout
@@ -355,7 +355,7 @@ def test_limits_continue_from_a_record_of_store_version_2():
 
 def test_table_rounds_up_slightly_and_does_not_drift():
     values = dict(enumerate(np.geomspace(1e-30, 1e30, 4_000), start=3))
-    decoded = decode_table(table := encode_table(values))
+    decoded = decode_table(table := encode_table(build_table(values)))
     assert all(1 - 1e-9 <= decoded[peer] / value < 1.003 for peer, value in values.items())
     assert encode_table(decoded) == table
 
