@@ -11,9 +11,10 @@ import time
 
 from hubfleet import Client
 from hubfleet.aggregation.authorship import sign_update, verify_signatures
+from hubfleet.aggregation.manifest import Manifest
 from hubfleet.cluster.local_fleet import open_local_fleet
 from hubfleet.cluster.processes import ProcessGroup
-from hubfleet.ledger.record import Update
+from hubfleet.ledger.record import Batch, Update
 from hubfleet.provisioning.credentials import CertificateAuthority
 from hubfleet.transport.credentials import CertificateKeyring
 
@@ -27,12 +28,13 @@ def measure_signatures(update_count: int) -> None:
         for peer_id in range(update_count)
     ]
     updates = [Update(peer_id, 0, 1, bytes(16)) for peer_id in range(update_count)]
+    manifests = [Manifest(Batch((update,)), {}) for update in updates]
     start_time = time.process_time()
-    signatures = list(map(sign_update, keyrings, updates))
+    signatures = tuple(map(sign_update, keyrings, manifests))
     print(f"signing {update_count} updates: {time.process_time() - start_time:.2f} s of CPU")
     for keyring in keyrings[:3]:
         start_time = time.process_time()
-        verify_signatures(keyring, updates, signatures)
+        verify_signatures(keyring, Manifest(Batch(tuple(updates)), {}, signatures=signatures))
         print(f"verifying them with no cached certificate: {time.process_time() - start_time:.2f} s of CPU")
 
 

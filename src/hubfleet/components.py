@@ -53,7 +53,6 @@ class PeerComponents:
         transfers = Transfers(
             context,
             vector_store,
-            layout,
             lambda: state.storage_error is None,
             state.changed,
             lambda: state.fence is not None,
@@ -148,7 +147,7 @@ class PeerComponents:
         self.outcomes = outcomes = UpdateOutcomes(context, store, self.history, self._has_quorum_contact)
         self.expiry_log = ExpiryLog(context, vector_store, self.history, outcomes)
         self.updates = Updates(
-            context, layout, vector_store, self.replicator, locator, outcomes, self.drain, self.pending_keys
+            context, vector_store, self.replicator, locator, outcomes, self.drain, self.pending_keys
         )
 
         archive.confirmed_changed.subscribe(self.voter.report_changes)

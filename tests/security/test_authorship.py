@@ -21,7 +21,13 @@ CONFIG = FleetConfig(
 )
 
 
-@pytest.mark.parametrize("signer", ["nobody", "forger", "victim, for another delta"])
+def sign(keyring, update, *encoding_digests):
+    return sign_update(keyring, Manifest(Batch((update,)), {}, encoding_digests=encoding_digests))
+
+
+@pytest.mark.parametrize(
+    "signer", ["nobody", "forger", "victim, for another delta", "victim, for another encoding"]
+)
 def test_update_under_another_name_is_refused_by_relays_and_the_coordinator(signer):
     with Simulation(CONFIG, 0) as simulation:
         simulation.start_all()
@@ -33,10 +39,11 @@ def test_update_under_another_name_is_refused_by_relays_and_the_coordinator(sign
         keyring = SimulatedKeyring(forger.id)
         signatures = {
             "nobody": (),
-            "forger": (sign_update(keyring, forged),),
+            "forger": (sign(keyring, forged),),
             "victim, for another delta": (
-                sign_update(SimulatedKeyring(victim.id), Update(victim.id, 1, 10, b"1" * 16)),
+                sign(SimulatedKeyring(victim.id), Update(victim.id, 1, 10, b"1" * 16)),
             ),
+            "victim, for another encoding": (sign(SimulatedKeyring(victim.id), forged, b"1" * 16),),
         }[signer]
         components = forger.peer.components
         checksum = components.vector_store.calculator.compute_checksum(
@@ -47,7 +54,7 @@ def test_update_under_another_name_is_refused_by_relays_and_the_coordinator(sign
             Batch((own,), (single.batch,)),
             {},
             ((1.0, 0.0),) * 2,
-            (sign_update(keyring, own), *signatures),
+            (sign(keyring, own), *signatures),
             checksum,
         )
         plan_id, reasons = components.current_plan.plan.id, []

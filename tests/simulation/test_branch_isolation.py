@@ -5,7 +5,8 @@ from unittest import mock
 import msgspec
 import pytest
 
-from hubfleet.aggregation.vector_store import VectorKind, WeightedSum
+from hubfleet.aggregation.vector_store import VectorKind
+from hubfleet.aggregation.weighted_sum import WeightedSum
 from hubfleet.errors import ConflictError, InvalidUpdateError
 from hubfleet.ledger.settled_lists import LIST_LENGTH
 from hubfleet.recovery import rejoin

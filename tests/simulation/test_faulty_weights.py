@@ -8,7 +8,7 @@ import pytest
 
 from hubfleet.aggregation import admission, manifest
 from hubfleet.aggregation.limits import Limits
-from hubfleet.aggregation.vector_store import WeightedSum
+from hubfleet.aggregation.weighted_sum import WeightedSum
 from hubfleet.codec.checksum import combine_checksums
 from hubfleet.ledger.roster import Settings
 from hubfleet.updates.updates import Updates

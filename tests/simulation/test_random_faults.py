@@ -8,7 +8,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from hubfleet.aggregation import vector_store
+from hubfleet.aggregation import encoding
 from hubfleet.aggregation.vector_store import VectorStore
 from hubfleet.archive.drain import ArchiveDrain, DrainReport
 from hubfleet.archive.space import ArchiveSpace
@@ -33,9 +33,7 @@ def plant_enomem_taken_for_damage(monkeypatch):
 
 def plant_unchecked_sums(monkeypatch):
     monkeypatch.setattr(ChecksumCalculator, "find_wrong_offsets", lambda *args: set())
-    monkeypatch.setattr(
-        vector_store, "compute_verified_sum", lambda layout, *args: layout.sum_weighted(*args)
-    )
+    monkeypatch.setattr(encoding, "compute_verified_sum", lambda layout, *args: layout.sum_weighted(*args))
 
 
 def plant_blame_of_the_next_peer(monkeypatch):

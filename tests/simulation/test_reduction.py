@@ -44,15 +44,15 @@ def test_17_groups_are_summed_correctly_and_at_most_16_at_a_time(monkeypatch):
 def test_repeated_request_joins_the_computation_and_a_later_plan_cancels_it(monkeypatch):
     pending_ids = []
 
-    async def block_sum(reducer, sender, request, payload):
-        ((_, batch_id),) = request.terms
+    async def block_sum(reducer, terms, chunks, finish):
+        ((_, batch_id),) = terms
         pending_ids.append(batch_id)
         try:
             await asyncio.Event().wait()
         finally:
             pending_ids.remove(batch_id)
 
-    monkeypatch.setattr(ShardReducer, "_serve_sum", block_sum)
+    monkeypatch.setattr(ShardReducer, "_sum_entries", block_sum)
     with Simulation(create_config(create_sites(1, 1, 1), training_time=5000.0), 0) as simulation:
         simulation.start_all()
         simulation.run_for(10.0)

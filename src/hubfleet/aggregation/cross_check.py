@@ -15,7 +15,8 @@ from hubfleet.aggregation.admission import BatchAdmission
 from hubfleet.aggregation.limits import MeasuredUpdate
 from hubfleet.aggregation.manifest import Manifest, Norms
 from hubfleet.aggregation.spec import AggregationSpec, compute_aggregation_spec
-from hubfleet.aggregation.vector_store import VectorStore, WeightedSum
+from hubfleet.aggregation.vector_store import VectorStore
+from hubfleet.aggregation.weighted_sum import WeightedSum
 from hubfleet.context import PeerContext
 from hubfleet.ledger.record import Digest, Update
 from hubfleet.runtime.buffers import Buffer, compute_message_digest

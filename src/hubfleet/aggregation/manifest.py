@@ -1,12 +1,14 @@
 """Describes a vector in transit: which updates it is the mean of, and how it divides into chunks."""
 
+import bisect
 import math
+import operator
 import statistics
 import sys
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
-from itertools import groupby
+from itertools import accumulate, groupby, pairwise
 from typing import Annotated, Self, TypeAlias
 
 import msgspec
@@ -15,7 +17,7 @@ from hubfleet.aggregation.limits import MeasuredUpdate
 from hubfleet.codec.checksum import Checksum, combine_checksums
 from hubfleet.ledger.record import Batch, Update, UpdateKey
 from hubfleet.ledger.roster import PeerId
-from hubfleet.runtime.buffers import compute_digest, compute_message_digest
+from hubfleet.runtime.buffers import Buffer, compute_digest, compute_message_digest
 from hubfleet.transport.channel import RefusedError
 from hubfleet.transport.keyring import Signature
 from hubfleet.transport.pacer import MAX_REQUEST_BYTES
@@ -23,6 +25,9 @@ from hubfleet.transport.pacer import MAX_REQUEST_BYTES
 MAX_BLOCK_BYTES = 32 * 2**10
 MIN_BLOCK_COUNT = 8
 USUAL_CHUNK_COUNT = 128
+MIN_CHUNK_BLOCK_COUNT = 4
+"""The codec has a fixed cost per chunk. Fewer only in a vector that would have too few chunks for its hubs."""
+MIN_CHUNK_COUNT = 32
 MAX_METRIC_NAME_LENGTH = 64
 MAX_METRIC_COUNT = 64
 """Of an update, and of a round."""
@@ -52,12 +57,20 @@ class Manifest(msgspec.Struct, frozen=True, array_like=True, dict=True):
     """None only in a repeated offer of an update, and in the file of one from store version 1 or 2."""
     batch_metrics: dict[str, tuple[tuple[float, int], ...]] = {}
     """Replaces metrics in a batch of several updates. See collect_metrics."""
+    encoding_digests: tuple[bytes, ...] = ()
+    """For each of updates, the compute_encoding_digest of its owner's chunks, or no bytes if those are the delta."""
+    chunk_sizes: tuple[Annotated[int, msgspec.Meta(ge=0)], ...] = ()
+    """Of the encoded chunks. Empty if all are raw."""
 
     def __post_init__(self) -> None:
         if len({update.base_round for update in self.updates}) != 1 or len(self.keys) != len(self.updates):
             raise ValueError("a batch needs at least one update, one base round and distinct keys")
         if len(self.norms) not in (0, len(self.updates)):
             raise ValueError(f"a batch of {len(self.updates)} updates has {len(self.norms)} norms")
+        if len(self.encoding_digests) not in (0, len(self.updates)):
+            raise ValueError(
+                f"a batch of {len(self.updates)} updates has {len(self.encoding_digests)} encodings"
+            )
 
     @classmethod
     def from_update(cls, update: Update, metrics: Metrics, norms: Norms, checksum: Checksum) -> Self:
@@ -78,7 +91,14 @@ class Manifest(msgspec.Struct, frozen=True, array_like=True, dict=True):
         checksum = combine_checksums(
             [(item.sample_count / sample_count, item.get_checksum()) for item in manifests]
         )
-        return cls(Batch(updates, batches), {}, norms, signatures, checksum, collect_metrics(manifests))
+        digests = tuple(digest for item in manifests for digest in item.list_encoding_digests())
+        metrics = collect_metrics(manifests)
+        return cls(
+            Batch(updates, batches), {}, norms, signatures, checksum, metrics, digests if any(digests) else ()
+        )
+
+    def list_encoding_digests(self) -> tuple[bytes, ...]:
+        return self.encoding_digests or (b"",) * len(self.updates)
 
     def get_checksum(self) -> Checksum:
         assert self.checksum is not None
@@ -86,15 +106,14 @@ class Manifest(msgspec.Struct, frozen=True, array_like=True, dict=True):
 
     @property
     def is_derived(self) -> bool:
-        """Whether the vector is a sum or is rounded to 8 bits, and so not an update as its owner measured it."""
+        """Whether the vector is a sum or is rounded again, and so not an update as its owner measured it."""
         return self.checksum is not None and self.checksum.level_count > 1
 
     @cached_property
     def id(self) -> bytes:
-        """Determines the bytes. The same updates give others if they were rounded to 8 bits on the way."""
-        return compute_digest(
-            msgspec.msgpack.encode((self.batch, self.checksum if self.is_derived else None))
-        )
+        """Determines the bytes, so that the chunks of two encodings of the same updates never mix."""
+        checksum = self.checksum if self.is_derived else None
+        return compute_message_digest((self.batch, checksum, self.encoding_digests, self.chunk_sizes))
 
     @cached_property
     def digest(self) -> bytes:
@@ -174,6 +193,10 @@ def compute_update_digest(block_digests: Sequence[bytes], sample_count: int) -> 
     return compute_digest(b"".join(block_digests) + sample_count.to_bytes(8, "little"))
 
 
+def compute_encoding_digest(block_digests: Sequence[bytes], chunk_sizes: Sequence[int]) -> bytes:
+    return compute_message_digest((block_digests, chunk_sizes))
+
+
 def encode_shard_map(shard_owners: Sequence[int]) -> ShardMap:
     """shard_owners has one peer for each chunk."""
     return tuple((shard_owner, len(list(run))) for shard_owner, run in groupby(shard_owners))
@@ -191,44 +214,99 @@ def list_placed_chunks(shard_map: ShardMap, chunks: range) -> list[tuple[int, ra
 
 @dataclass(frozen=True)
 class ChunkLayout:
-    """A chunk is the unit of checksums, sums, shards and progress. It consists of blocks, the unit of hashing
-    and the smallest payload on a slow link. The block size is part of the update id.
+    """The chunks of one encoding of a vector, whose concatenation is what a peer stores and sends.
+
+    A chunk is the unit of encoding, checksums, sums, shards and progress. It consists of one or more blocks, the unit
+    of hashing and the smallest payload on a slow link. The block size is part of the update id.
     """
 
     vector_size: int
+    chunk_sizes: tuple[int, ...] = ()
+    """See Manifest.chunk_sizes."""
 
     @cached_property
     def block_size(self) -> int:
         return min(MAX_BLOCK_BYTES, 8 * max(1, math.ceil(self.vector_size / MIN_BLOCK_COUNT / 8)))
 
     @cached_property
-    def blocks(self) -> range:
-        return range(math.ceil(self.vector_size / self.block_size))
-
-    def get_offset(self, blocks: range) -> int:
-        return blocks.start * self.block_size
-
-    def get_size(self, blocks: range) -> int:
-        return min(blocks.stop * self.block_size, self.vector_size) - self.get_offset(blocks)
-
-    @cached_property
     def chunk_size(self) -> int:
-        block_count = min(
-            math.ceil(len(self.blocks) / USUAL_CHUNK_COUNT), MAX_REQUEST_BYTES // self.block_size
-        )
-        return max(1, block_count) * self.block_size
+        """Of a raw chunk."""
+        block_count = math.ceil(self.vector_size / self.block_size)
+        min_count = min(MIN_CHUNK_BLOCK_COUNT, round(block_count / MIN_CHUNK_COUNT))
+        count = max(math.ceil(block_count / USUAL_CHUNK_COUNT), min_count)
+        return max(1, min(count, MAX_REQUEST_BYTES // self.block_size)) * self.block_size
 
     @cached_property
     def chunks(self) -> range:
         return range(math.ceil(self.vector_size / self.chunk_size))
 
+    @cached_property
+    def sizes(self) -> tuple[int, ...]:
+        offsets = range(0, self.vector_size, self.chunk_size)
+        return self.chunk_sizes or tuple(
+            min(self.chunk_size, self.vector_size - offset) for offset in offsets
+        )
+
+    @cached_property
+    def _first_blocks(self) -> list[int]:
+        return [0, *accumulate(math.ceil(size / self.block_size) or 1 for size in self.sizes)]
+
+    @cached_property
+    def _block_offsets(self) -> list[int]:
+        offsets: list[int] = []
+        start = 0
+        for size in self.sizes:
+            offsets += range(start, start + (size or 1), self.block_size)
+            start += size
+        return [*offsets, start]
+
+    @cached_property
+    def blocks(self) -> range:
+        return range(self._first_blocks[-1])
+
+    @property
+    def encoded_size(self) -> int:
+        return self._block_offsets[-1]
+
+    def with_sizes(self, sizes: Sequence[int]) -> "ChunkLayout":
+        """Return the layout of an encoding of this raw one. Raises RefusedError for impossible sizes."""
+        if not sizes or tuple(sizes) == self.sizes:
+            return self
+        if len(sizes) != len(self.sizes) or any(map(operator.gt, sizes, self.sizes)):
+            raise RefusedError(
+                f"the chunk sizes do not fit {len(self.sizes)} chunks of {self.chunk_size} bytes"
+            )
+        return ChunkLayout(self.vector_size, tuple(sizes))
+
+    def get_offset(self, blocks: range) -> int:
+        return self._block_offsets[blocks.start]
+
+    def get_size(self, blocks: range) -> int:
+        return self._block_offsets[blocks.stop] - self._block_offsets[blocks.start]
+
     def get_blocks(self, chunks: range) -> range:
-        count = self.chunk_size // self.block_size
-        return self.blocks[chunks.start * count : chunks.stop * count]
+        return range(self._first_blocks[chunks.start], self._first_blocks[chunks.stop])
+
+    def measure_chunks(self, chunks: range) -> int:
+        return self.get_size(self.get_blocks(chunks))
 
     def get_covering_chunks(self, blocks: range) -> range:
-        count = self.chunk_size // self.block_size
-        return range(blocks.start // count, (blocks.stop - 1) // count + 1)
+        first_blocks = self._first_blocks
+        return range(
+            bisect.bisect(first_blocks, blocks.start) - 1, bisect.bisect(first_blocks, blocks.stop - 1)
+        )
+
+    def split_chunks(self, chunks: range, data: Buffer) -> list[memoryview]:
+        """data is the concatenation of chunks."""
+        offsets = accumulate(self.sizes[chunks.start : chunks.stop], initial=0)
+        return [memoryview(data)[start:stop] for start, stop in pairwise(offsets)]
+
+    def compute_digests(self, blocks: range, data: Buffer) -> list[bytes]:
+        """data is the concatenation of blocks."""
+        view, offsets = memoryview(data), self._block_offsets[blocks.start : blocks.stop + 1]
+        return [
+            compute_digest(view[start - offsets[0] : stop - offsets[0]]) for start, stop in pairwise(offsets)
+        ]
 
     def get_chunks(self, first: int, count: int) -> range:
         """Return the chunks that another peer has named. Raises RefusedError."""
@@ -241,13 +319,17 @@ class ChunkLayout:
 
     def pop_chunks(self, missing: list[int], max_bytes: int) -> range:
         """Remove and return the first consecutive chunks of missing: as many as fit max_bytes, or one."""
-        count, max_count = 1, min(len(missing), max_bytes // self.chunk_size)
-        while count < max_count and missing[count] == missing[0] + count:
+        count, size = 1, self.sizes[missing[0]]
+        while count < len(missing) and missing[count] == missing[0] + count:
+            if (size := size + self.sizes[missing[count]]) > max_bytes:
+                break
             count += 1
         chunks = range(missing[0], missing[0] + count)
         del missing[:count]
         return chunks
 
     def split_blocks(self, blocks: range, request_bytes: int) -> list[range]:
+        if self.get_size(blocks) <= request_bytes:
+            return [blocks]
         step = max(1, request_bytes // self.block_size)
         return [blocks[start : start + step] for start in range(0, len(blocks), step)]

@@ -1,36 +1,36 @@
 """A hub computes its shard of a round's delta, from the chunks of the batches wherever they are held.
 
 Batches with the same shard map form a group, which each shard owner sums for its chunks, and the hub adds up the
-groups. Every chunk is summed in the same groups and order, so tied tensors stay equal. Without faults or late
-batches there is one group, and each hub holds all of its shard. With several, each partial result is a mean, so that
-equal values pass through every level unchanged.
+groups. With several groups, each partial result is a mean, so that equal values pass through every level unchanged.
+A shard owner sends the rounded terms instead of their sum if they are shorter, which gives the same result.
 """
 
 import asyncio
 import contextlib
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from typing import Annotated, TypeAlias
 
 import msgspec
 
+from hubfleet.aggregation.encoding import WrongSumError
 from hubfleet.aggregation.manifest import ShardMap, list_placed_chunks
-from hubfleet.aggregation.vector_store import VectorKind, VectorStore, WrongSumError
+from hubfleet.aggregation.vector_store import Entry, VectorKind, VectorStore
+from hubfleet.aggregation.weighted_sum import WORKER_COUNT, sum_chunks
 from hubfleet.codec.checksum import Checksum, combine_checksums
+from hubfleet.codec.quantization import Rounding, RoundingError
 from hubfleet.context import PeerContext
 from hubfleet.ledger.record import Adjustment, Batch, Digest, Rejection, RoundNumber
 from hubfleet.ledger.roster import PeerId
 from hubfleet.ledger.size_history import SizeHistory
-from hubfleet.model.arithmetic import allocate_buffer
 from hubfleet.model.layout import Coefficient
-from hubfleet.runtime.buffers import Buffer, compute_block_digests
+from hubfleet.runtime.buffers import Buffer, compute_digest, compute_message_digest
 from hubfleet.runtime.tasks import run_concurrently
 from hubfleet.transport.channel import Message, RefusedError
 from hubfleet.transport.messenger import Reply
 from hubfleet.transport.pacer import MAX_REQUEST_BYTES, Priority
 
-WORKER_COUNT = 3
 MAX_CONCURRENT_GROUP_COUNT = 16  # Bounds the partial sums in memory.
 
 Terms: TypeAlias = Annotated[tuple[tuple[tuple[float, float], bytes], ...], msgspec.Meta(min_length=1)]
@@ -60,6 +60,8 @@ class ReduceShard(Message, frozen=True):
     checksum: Checksum
     """Of the whole delta."""
     round_inputs: RoundInputs
+    step_ratio: Annotated[float, msgspec.Meta(gt=0)] | None = None
+    """None in the exact precision."""
 
 
 class Shard(Message, frozen=True):
@@ -68,6 +70,8 @@ class Shard(Message, frozen=True):
     """Both describe the encoded chunks."""
     failed_shard_owner: PeerId | None = None
     """The peer whose partial sum is missing, in which case there are no chunk_digests."""
+    checksum: Checksum | None = None
+    """Of the decoded chunks, with the variances of the hub's rounding. None without a step_ratio."""
 
 
 class ReadInputs(Message, frozen=True):
@@ -77,11 +81,17 @@ class ReadInputs(Message, frozen=True):
 
 
 class SumChunks(Message, frozen=True):
-    """Answered with the weighted sum of these chunks of the batches, as the payload."""
+    """The payload of the response has the raw values of the weighted sum, or a shorter _EncodedSum."""
 
     terms: Terms
     first_chunk: int
     chunk_count: int
+
+
+class _EncodedSum(msgspec.Struct, frozen=True, array_like=True):
+    is_summed: bool
+    vectors: list[list[memoryview]]
+    """The encoded chunks of the sum, or else of each term."""
 
 
 class _ShardOwnerError(Exception):
@@ -145,10 +155,10 @@ class ShardReducer:
         return task.result(), b""
 
     async def _reduce_shard(self, request: ReduceShard, shard: range) -> Shard:
-        store, chunk_layout, groups = self._vector_store, self._vector_store.chunk_layout, request.groups
-        offset = chunk_layout.get_offset(chunk_layout.get_blocks(shard))
-        data = allocate_buffer(chunk_layout.get_size(chunk_layout.get_blocks(shard)))
-        missing, digests = list(shard), [b""] * len(shard)
+        store, codec, groups = self._vector_store, self._vector_store.codec, request.groups
+        seed = compute_message_digest((request.round, request.checksum))
+        rounding = Rounding(request.step_ratio, seed) if request.step_ratio else None
+        missing, runs = list(shard), {}
 
         weights = []
         if len(groups) > 1:
@@ -159,89 +169,121 @@ class ShardReducer:
                 normalized.append((shard_map, tuple(zip(shares, (item for _, item in terms), strict=True))))
             groups = tuple(normalized)
 
-        def store_total(chunks: range, start: int, sums: Sequence[tuple[Coefficient, Buffer]]) -> None:
-            total = store.add_terms(start, sums, request.checksum, is_single=not weights)
-            first = chunks.start - shard.start
-            data[start - offset : start - offset + len(total)] = total
-            digests[first : first + len(chunks)] = compute_block_digests(total, chunk_layout.chunk_size)
+        def encode_total(chunks: range, sums: Sequence[tuple[Coefficient, Buffer]]) -> None:
+            total = codec.add_terms(chunks, sums, request.checksum, is_single=not weights)
+            run = codec.encode_chunks(chunks, total, rounding)
+            runs[chunks.start] = run, [compute_digest(chunk) for chunk in run.chunks]
 
-        async def sum_groups(selected: slice, chunks: range, start: int) -> tuple[Coefficient, Buffer]:
+        async def sum_groups(selected: slice, chunks: range) -> tuple[Coefficient, Buffer]:
             sums = await run_concurrently(self._sum_group(*group, chunks) for group in groups[selected])
             if not weights:
                 return 1.0, sums[0]
             weight, shares = _normalize_weights(weights[selected])
             terms = zip(shares, sums, strict=True)
             return weight, await store.run_on_disk(
-                partial(store.add_terms, start, terms, None, is_single=False)
+                partial(codec.add_terms, chunks, terms, None, is_single=False)
             )
 
         async def reduce_chunks() -> None:
             while missing:
-                chunks = chunk_layout.pop_chunks(missing, MAX_REQUEST_BYTES)
-                start = chunk_layout.get_offset(chunk_layout.get_blocks(chunks))
+                chunks = codec.chunk_layout.pop_chunks(missing, MAX_REQUEST_BYTES)
                 subtotals = [
-                    await sum_groups(slice(index, index + MAX_CONCURRENT_GROUP_COUNT), chunks, start)
+                    await sum_groups(slice(index, index + MAX_CONCURRENT_GROUP_COUNT), chunks)
                     for index in range(0, len(groups), MAX_CONCURRENT_GROUP_COUNT)
                 ]
-                await store.run_on_disk(partial(store_total, chunks, start, subtotals))
+                await store.run_on_disk(partial(encode_total, chunks, subtotals))
 
         try:
             await run_concurrently(reduce_chunks() for _ in range(WORKER_COUNT))
         except _ShardOwnerError as error:
             return Shard(failed_shard_owner=error.args[0])
-        except WrongSumError as error:
+        except (WrongSumError, RoundingError) as error:
             self._context.faults.report_own_fault(error)
             return Shard()
         except OSError:
             return Shard()
-        size = chunk_layout.chunk_size
-        encoded_chunks = [data[start : start + size] for start in range(0, len(data), size)]
+        ordered = [runs[start] for start in sorted(runs)]
+        encoded_chunks = [chunk for run, _ in ordered for chunk in run.chunks]
         self._publish_shard(request.round, shard.start, encoded_chunks)
-        return Shard(tuple(digests), tuple(map(len, encoded_chunks)))
+        checksums = [(1.0, run.checksum) for run, _ in ordered if run.checksum]
+        return Shard(
+            tuple(digest for _, digests in ordered for digest in digests),
+            tuple(map(len, encoded_chunks)),
+            checksum=combine_checksums(checksums) if checksums else None,
+        )
 
     async def _sum_group(self, shard_map: ShardMap, terms: Terms, chunks: range) -> Buffer:
-        chunk_layout, parts = self._vector_store.chunk_layout, []
+        parts = []
         for shard_owner, held in list_placed_chunks(shard_map, chunks):
-            request, size = (
-                SumChunks(terms, held.start, len(held)),
-                chunk_layout.get_size(chunk_layout.get_blocks(held)),
-            )
             try:
-                part = await self._fetch_sum(shard_owner, request, size)
-            except OSError as error:
+                if shard_owner == self._context.peer_id:
+                    parts.append(await self._sum_entries(terms, held, lambda _, total: total))
+                else:
+                    parts.append(await self._fetch_sum(shard_owner, terms, held))
+            except (OSError, ValueError, msgspec.DecodeError) as error:
                 raise _ShardOwnerError(shard_owner) from error
-            if len(part) != size:
-                raise _ShardOwnerError(shard_owner)
-            parts.append(part)
         return parts[0] if len(parts) == 1 else b"".join(parts)
 
-    async def _fetch_sum(self, shard_owner: int, request: SumChunks, size: int) -> Buffer:
+    async def _fetch_sum(self, shard_owner: int, terms: Terms, chunks: range) -> Buffer:
         """Either end may cause a timeout, so the coordinator's progress rule decides what follows."""
-        context = self._context
-        if shard_owner == context.peer_id:
-            return (await self._serve_sum(shard_owner, request, b""))[1]
-        while True:
+        codec, request, payload = self._vector_store.codec, SumChunks(terms, chunks.start, len(chunks)), None
+        size = codec.chunk_layout.measure_chunks(chunks)
+        while payload is None:
             with contextlib.suppress(TimeoutError):
-                return await context.transfer_engine.fetch_payload(
+                payload = await self._context.transfer_engine.fetch_payload(
                     shard_owner, request, size, Priority.ROUND, may_forward=True
                 )
+        if len(payload) == size:
+            return payload
+        reply = msgspec.msgpack.decode(payload, type=_EncodedSum)
+        coefficients = [1.0] if reply.is_summed else [pair for pair, _ in terms]
+        values = (codec.decode_chunks(chunks, vector) for vector in reply.vectors)
+        decoded: Iterator[tuple[Coefficient, Buffer]] = zip(coefficients, values, strict=True)
+        return await self._vector_store.run_on_disk(
+            partial(codec.add_terms, chunks, decoded, None, reply.is_summed)
+        )
 
-    async def _serve_sum(self, sender: int, request: SumChunks, payload: Buffer) -> Reply:
-        vector_store, chunk_layout = self._vector_store, self._vector_store.chunk_layout
-        chunks = chunk_layout.get_chunks(request.first_chunk, request.chunk_count)
-        if chunk_layout.get_size(blocks := chunk_layout.get_blocks(chunks)) > MAX_REQUEST_BYTES:
-            raise RefusedError(f"{len(chunks)} chunks exceed the limit of {MAX_REQUEST_BYTES} bytes")
-        terms = []
-        for coefficients, manifest_id in request.terms:
-            entry = vector_store.entries.get((manifest_id, VectorKind.SHARD))
-            if entry is None or not entry.verified_chunks.issuperset(chunks):
-                raise RefusedError("a chunk to sum is not here")
-            terms.append((coefficients, entry))
-        expand = vector_store.calculator.expand_coefficient
+    def _find_entries(self, terms: Terms, chunks: range) -> list[Entry]:
+        entries = [
+            self._vector_store.entries.get((manifest_id, VectorKind.SHARD)) for _, manifest_id in terms
+        ]
+        held = [entry for entry in entries if entry and entry.verified_chunks.issuperset(chunks)]
+        if len(held) < len(terms):
+            raise RefusedError("a chunk to sum is not here")
+        return held
+
+    async def _sum_entries(
+        self, terms: Terms, chunks: range, finish: Callable[[range, Buffer], Buffer]
+    ) -> Buffer:
+        store, entries = self._vector_store, self._find_entries(terms, chunks)
+        pairs = [(pair, entry) for (pair, _), entry in zip(terms, entries, strict=True)]
         checksum = combine_checksums(
-            [(expand(*pair), entry.manifest.get_checksum()) for pair, entry in terms]
+            [(pair, entry.manifest.get_checksum()) for pair, entry in pairs], store.calculator.are_statistics
         )
         try:
-            return True, await vector_store.sum_blocks(terms, blocks, checksum)
+            return await sum_chunks(store, pairs, chunks, checksum, finish)
         except WrongSumError as error:
             raise RefusedError(str(error)) from error
+
+    async def _serve_sum(self, sender: int, request: SumChunks, payload: Buffer) -> Reply:
+        store, chunk_layout = self._vector_store, self._vector_store.chunk_layout
+        chunks = chunk_layout.get_chunks(request.first_chunk, request.chunk_count)
+        if (size := chunk_layout.measure_chunks(chunks)) > MAX_REQUEST_BYTES:
+            raise RefusedError(f"{len(chunks)} chunks exceed the limit of {MAX_REQUEST_BYTES} bytes")
+        entries = self._find_entries(request.terms, chunks)
+
+        def encode_terms(streams: Iterator[bytes]) -> bytes:
+            pairs = zip(entries, streams, strict=True)
+            vectors = [entry.chunk_layout.split_chunks(chunks, data) for entry, data in pairs]
+            return msgspec.msgpack.encode(_EncodedSum(False, vectors))
+
+        def encode_total(chunks: range, total: Buffer) -> Buffer:
+            encoded = store.codec.encode_chunks(chunks, total, None).chunks
+            data = msgspec.msgpack.encode(_EncodedSum(True, [[memoryview(chunk) for chunk in encoded]]))
+            return data if len(data) < size else total
+
+        is_rounded = any(entry.manifest.get_checksum().variances for entry in entries)
+        is_short = is_rounded and sum(entry.chunk_layout.measure_chunks(chunks) for entry in entries) < size
+        if is_short and len(data := await store.read_entries(entries, chunks, encode_terms)) < size:
+            return True, data
+        return True, await self._sum_entries(request.terms, chunks, encode_total)

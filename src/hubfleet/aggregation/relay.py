@@ -17,12 +17,15 @@ from typing import TypeAlias
 from hubfleet.aggregation.batch_barrier import BatchBarrier
 from hubfleet.aggregation.batching import group_inputs
 from hubfleet.aggregation.cross_check import CrossChecker
+from hubfleet.aggregation.encoding import WrongSumError, choose_site_step_ratio
 from hubfleet.aggregation.manifest import Manifest
 from hubfleet.aggregation.replica_client import ReplicaClient
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.aggregation.upload import Upload
-from hubfleet.aggregation.vector_store import Entry, VectorKind, VectorStore, WeightedSum, WrongSumError
+from hubfleet.aggregation.vector_store import Entry, VectorKind, VectorStore
+from hubfleet.aggregation.weighted_sum import WeightedSum
+from hubfleet.codec.quantization import UPDATE_STEP_RATIO
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.record import UpdateKey
@@ -245,6 +248,7 @@ class Relay:
         try:
             if not await self._cross_checker.check_batch(vector, lambda: self._list_checking_peers(output)):
                 raise WrongSumError("other peers compute another manifest from its inputs")
+            vector = await vector.encode(self._vector_store, self._choose_step_ratio(vector, output, is_root))
             conflicts = await self._send(vector, output, is_root, on_delivered)
             self._update_separated()
             self._taken.update(key for key in conflicts if not self._is_separated_from(key, vector.manifest))
@@ -257,6 +261,15 @@ class Relay:
             if output in self._outputs:
                 self._outputs.remove(output)
             self._changed.notify()
+
+    def _choose_step_ratio(self, vector: WeightedSum, output: _Output, is_root: bool) -> float | None:
+        """A single input is rounded again only to leave its site, and any other sum at the step of an update."""
+        context, manifest = self._context, vector.manifest
+        if not context.settings.is_compact or not self._unsummable.isdisjoint(output.inputs):
+            return None
+        if is_root and output.group[1]:
+            return choose_site_step_ratio(context.ledger, manifest.sample_count, len(manifest.updates))
+        return UPDATE_STEP_RATIO if len(output.inputs) > 1 else None
 
     def _list_checking_peers(self, output: _Output) -> list[int]:
         """The senders are near and already connected. A hub is next, since a site's peers fail together."""

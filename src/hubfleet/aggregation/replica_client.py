@@ -8,7 +8,8 @@ from typing import NoReturn
 from hubfleet.aggregation.progress import StallMonitor
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.transfer import Transfers
-from hubfleet.aggregation.vector_store import Entry, VectorKind, WeightedSum
+from hubfleet.aggregation.vector_store import Entry, VectorKind
+from hubfleet.aggregation.weighted_sum import WeightedSum
 from hubfleet.context import PeerContext
 from hubfleet.ledger.record import UpdateKey
 from hubfleet.ledger.roster import PeerId
@@ -133,7 +134,7 @@ class ReplicaClient:
                 await asyncio.sleep(context.heartbeat_interval / 4)
             # The requests to replica fill the window of link.
             backup = self._create_progress()
-            backup_link = Pacer(model_size=transfers.chunk_layout.vector_size)
+            backup_link = Pacer(model_size=transfers.get_size(vector))
             try:
                 async with asyncio.timeout(context.settings.request_timeout):
                     return others[0], await transfers.push_vector(

@@ -41,7 +41,7 @@ def compute_aggregation_spec(
     checksum = None
     if terms:  # The partial sums of the groups add up to two levels of rounding.
         total = combine_checksums(
-            [(calculator.expand_coefficient(*pair), item.get_checksum()) for pair, item in terms]
+            [(pair, item.get_checksum()) for pair, item in terms], calculator.are_statistics
         )
-        checksum = Checksum(total.data, total.level_count + 2)
+        checksum = msgspec.structs.replace(total, level_count=total.level_count + 2)
     return AggregationSpec(round_inputs, tuple((pair, item.id) for pair, item in terms), checksum)

@@ -10,17 +10,15 @@ from weakref import WeakKeyDictionary, WeakSet
 import msgspec
 
 from hubfleet.aggregation.authorship import verify_signatures
-from hubfleet.aggregation.eight_bit import EightBitEncoder
-from hubfleet.aggregation.eight_bit_codes import dequantize
 from hubfleet.aggregation.manifest import Manifest
 from hubfleet.aggregation.progress import RelayProgress
 from hubfleet.aggregation.site_tree import FAN_IN
 from hubfleet.aggregation.uplink_probe import UplinkProbe, compute_slow_upload_seconds
-from hubfleet.aggregation.vector_store import Entry, VectorKind, VectorStore, WeightedSum
+from hubfleet.aggregation.vector_store import Entry, VectorKind, VectorStore
+from hubfleet.aggregation.weighted_sum import WeightedSum
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, has_bit, make_bitmap
 from hubfleet.ledger.record import UpdateKey
-from hubfleet.model.layout import Layout
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import ResultT, Signal, get_time, run_concurrently, run_until_first
 from hubfleet.transport.channel import Message, RefusedError
@@ -62,7 +60,6 @@ class WriteBlocks(Message, frozen=True):
     kind: VectorKind
     first_block: int
     block_count: int
-    is_quantized: bool
 
 
 class GetIntakeRate(Message, frozen=True):
@@ -74,7 +71,6 @@ class Transfers:
         self,
         context: PeerContext,
         vector_store: VectorStore,
-        layout: Layout,
         can_write: Callable[[], bool],
         disk_changed: Signal,
         is_fenced: Callable[[], bool],
@@ -103,10 +99,8 @@ class Transfers:
         self.uplink_probe = UplinkProbe(context, self.sent_bytes)
         self._next_check_time = -math.inf
         self._intake_bytes = RateMeter(lambda: context.settings.progress_window)
-        self._encoder = EightBitEncoder(context, vector_store)
         self._context = context
         self._vector_store = vector_store
-        self._layout = layout
         self._can_write = can_write
         self._is_fenced = is_fenced
         self._disk_changed = disk_changed
@@ -119,13 +113,17 @@ class Transfers:
         context.messenger.serve(WriteBlocks, self._serve_blocks)
         context.messenger.serve(GetIntakeRate, self._serve_intake_rate)
 
+    def get_size(self, vector: WeightedSum) -> int:
+        """Return the encoded size of vector, at least 1."""
+        return max(1, sum(vector.manifest.chunk_sizes or self.chunk_layout.sizes))
+
     def estimate_lan_seconds(self) -> float:
         """Return the time for one vector to a relay that all its children send to."""
-        return FAN_IN * self.chunk_layout.vector_size / LAN_BYTES_PER_SECOND
+        return FAN_IN * self._vector_store.update_size / LAN_BYTES_PER_SECOND
 
     def get_stated_seconds(self, target: int | None = None) -> float:
         """Return the time for one vector by the stated rates. Going around a relay can cost a further upload."""
-        wan_seconds = self.chunk_layout.vector_size / self._context.member.uplink_bytes_per_second
+        wan_seconds = self._vector_store.update_size / self._context.member.uplink_bytes_per_second
         is_in_site = target is not None and self._context.is_in_site(target)
         return max(wan_seconds, self.estimate_lan_seconds() * is_in_site)
 
@@ -135,12 +133,12 @@ class Transfers:
 
     def _get_slow_upload_seconds(self) -> float:
         context = self._context
-        return compute_slow_upload_seconds(context.settings, context.member, self.chunk_layout.vector_size)
+        return compute_slow_upload_seconds(context.settings, context.member, self._vector_store.update_size)
 
     def _measure_vector_seconds(self, start_time: float, start_bytes: int) -> float:
         """Return the time per vector of all uploads together, since sent_bytes.total_bytes was start_bytes."""
         byte_count = max(1, self.sent_bytes.total_bytes - start_bytes)
-        return (get_time() - start_time) * self.chunk_layout.vector_size / byte_count
+        return (get_time() - start_time) * self._vector_store.update_size / byte_count
 
     def _check_uplink(self, target: int, start_time: float, start_bytes: int) -> None:
         """Record the rate of a slow transfer in progress, if probes show that the link of target is not the cause."""
@@ -149,7 +147,7 @@ class Transfers:
         limit_seconds = self._get_slow_upload_seconds()
 
         async def record_if_confirmed() -> None:
-            if await self.uplink_probe.confirm_bottleneck(self.chunk_layout.vector_size / seconds, target):
+            if await self.uplink_probe.confirm_bottleneck(self._vector_store.update_size / seconds, target):
                 self.measured_uplink_seconds = seconds
             self._next_check_time = get_time() + 2 * window
 
@@ -188,7 +186,7 @@ class Transfers:
     def has_slow_uplink(self) -> bool:
         """Return whether the uplink is too slow for a hub."""
         limit_seconds = self._get_slow_upload_seconds()
-        is_slow_now = self.uplink_probe.get_saturated_rate() * limit_seconds < self.chunk_layout.vector_size
+        is_slow_now = self.uplink_probe.get_saturated_rate() * limit_seconds < self._vector_store.update_size
         return is_slow_now or self.has_measured_slow_uplink()
 
     async def push_vector(
@@ -214,7 +212,7 @@ class Transfers:
                 vector, target, kind, [*self.chunk_layout.chunks], confirm_chunks, reply, pacer, may_forward
             ):
                 raise RefusedError(f"peer {target} lost blocks that it had received")
-            is_whole = self.sent_bytes.total_bytes - start_bytes >= self.chunk_layout.vector_size
+            is_whole = self.sent_bytes.total_bytes - start_bytes >= self.get_size(vector)
             if is_whole and not self._context.is_in_site(target):  # The uplink has at least this rate.
                 seconds = self._measure_vector_seconds(start_time, start_bytes)
                 self.measured_uplink_seconds = min(self.measured_uplink_seconds, seconds)
@@ -233,10 +231,8 @@ class Transfers:
 
         on_change receives chunks, and whether target has them. It may have lost some that it had confirmed.
         """
-        chunk_layout, reply = (
-            self.chunk_layout,
-            await self._send_offer(vector, target, VectorKind.SHARD, may_forward=True),
-        )
+        chunk_layout = self.chunk_layout.with_sizes(vector.manifest.chunk_sizes)
+        reply = await self._send_offer(vector, target, VectorKind.SHARD, may_forward=True)
         absent = 0 if reply.is_complete else ~decode_bitmap(reply.present_blocks)
         missing = [
             index
@@ -269,10 +265,8 @@ class Transfers:
         may_forward: bool,
     ) -> bool:
         """Send the blocks of chunks that reply lacks. Return whether target has then stored the whole vector."""
-        context, chunk_layout, engine = self._context, self.chunk_layout, self._context.transfer_engine
-        is_shard = kind == VectorKind.SHARD
-        is_quantized = is_shard and self._encoder.is_eight_bit_batch(vector)
-        manifest = await self.build_sent_manifest(vector, is_quantized)
+        context, manifest, engine = self._context, vector.manifest, self._context.transfer_engine
+        chunk_layout = self.chunk_layout.with_sizes(manifest.chunk_sizes)
         present = decode_bitmap(reply.present_blocks)
         if present.bit_count() == len(chunk_layout.blocks):
             present >>= 1  # The response to the last block waits until target has stored the vector.
@@ -280,19 +274,15 @@ class Transfers:
         order = manifest.base_round  # The oldest vector goes first.
         start_time, start_bytes = get_time(), self.sent_bytes.total_bytes
 
-        async def send_blocks(run: range) -> bool:
-            is_stored, data = False, None
+        async def send_run(run_chunks: range) -> bool:
+            is_stored, data, run = False, None, chunk_layout.get_blocks(run_chunks)
             for blocks in chunk_layout.split_blocks(run, pacer.request_bytes):
                 if all(has_bit(present, index) for index in blocks):
                     continue
-                if is_quantized:
-                    payload, _ = await self._encoder.read_quantized(vector, blocks)
-                else:
-                    data = data or memoryview(await self._vector_store.read_vector(vector, run))
-                    payload = data[chunk_layout.get_offset(blocks) - chunk_layout.get_offset(run) :][
-                        : chunk_layout.get_size(blocks)
-                    ]
-                request = WriteBlocks(manifest.id, kind, blocks.start, len(blocks), is_quantized)
+                data = data or memoryview(await vector.read_chunks(self._vector_store, run_chunks))
+                start = chunk_layout.get_offset(blocks) - chunk_layout.get_offset(run)
+                payload = data[start : start + chunk_layout.get_size(blocks)]
+                request = WriteBlocks(manifest.id, kind, blocks.start, len(blocks))
                 with self._measure_request(target, len(payload), start_time, start_bytes):
                     is_stored |= await engine.send_payload(
                         pacer, target, request, bool, payload, may_forward=may_forward, order=order
@@ -309,7 +299,7 @@ class Transfers:
             is_stored = False
             while chunks:
                 run = chunk_layout.pop_chunks(chunks, pacer.request_bytes)
-                is_stored |= await send_blocks(chunk_layout.get_blocks(run))
+                is_stored |= await send_run(run)
                 on_confirmed(run)
             return is_stored
 
@@ -318,11 +308,6 @@ class Transfers:
         worker_count = math.ceil(worker_count * len(chunks) / len(chunk_layout.chunks))
         return any(await run_concurrently([run_worker() for _ in range(worker_count)]))
 
-    async def build_sent_manifest(self, vector: WeightedSum, may_quantize: bool) -> Manifest:
-        """Return the manifest of what the receiver of vector stores. Raises OSError."""
-        is_quantized = may_quantize and self._encoder.is_eight_bit_batch(vector)
-        return await self._encoder.build_rounded_manifest(vector) if is_quantized else vector.manifest
-
     async def _send_offer(
         self, vector: WeightedSum, target: int, kind: VectorKind, may_forward: bool
     ) -> OfferReply:
@@ -330,7 +315,7 @@ class Transfers:
         self._check_branch()
         is_shard = kind == VectorKind.SHARD
         branch_id = None if is_shard else await self._get_branch_id(vector.manifest.base_round)
-        manifest = await self.build_sent_manifest(vector, may_quantize=is_shard)
+        manifest = vector.manifest
 
         async def offer_manifest(manifest: Manifest) -> OfferReply:
             offer_type = RemovalOffer if vector.is_for_removal else Offer
@@ -381,7 +366,7 @@ class Transfers:
         if not self._vector_store.is_open(offer.manifest):
             raise RefusedError("an update of this batch is already settled")
         manifest = offer.manifest
-        known = self._vector_store.entries.get((manifest.id, offer.kind))
+        known = self._vector_store.get_entry(manifest, offer.kind)
         # A restart clears _removal_copies, so on a leaving peer any loaded update may be one.
         is_new_update = offer.kind == VectorKind.UPDATE and (
             not known or known in self._removal_copies or (known.is_loaded and self.is_leaving())
@@ -399,9 +384,12 @@ class Transfers:
                     "both peers are fenced, and may have forgotten that they are being removed"
                 )
         if not is_shard and not (known and known.manifest.signatures):
-            verify_signatures(self._context.keyring, manifest.updates, manifest.signatures)
+            signed = (
+                msgspec.structs.replace(known.manifest, signatures=manifest.signatures) if known else manifest
+            )
+            verify_signatures(self._context.keyring, signed)
             if known:  # Store version 1 has no signatures.
-                known.manifest = msgspec.structs.replace(known.manifest, signatures=manifest.signatures)
+                known.manifest = signed
                 self._vector_store.changed.notify()
         if not known and not self._vector_store.calculator.is_well_formed(manifest.checksum):
             raise RefusedError("the batch has no valid checksum")
@@ -436,22 +424,15 @@ class Transfers:
         if entry is None:
             raise RefusedError("the vector was not offered")
         blocks = range(request.first_block, request.first_block + request.block_count)
-        chunk_layout = self._vector_store.chunk_layout
+        chunk_layout = entry.chunk_layout
         is_inside = 0 <= blocks.start < blocks.stop <= len(chunk_layout.blocks)
         if not is_inside or chunk_layout.get_size(blocks) > MAX_REQUEST_BYTES:
             raise RefusedError("the payload does not fit the vector")
-        if request.is_quantized:
-            try:
-                payload = dequantize(
-                    self._layout, chunk_layout.get_offset(blocks), chunk_layout.get_size(blocks), payload
-                )
-            except ValueError as error:
-                raise RefusedError(str(error)) from error
         if len(payload) != chunk_layout.get_size(blocks):
             raise RefusedError("the payload does not have the size of its blocks")
 
         async def store_blocks() -> bool:
-            await self._vector_store.write(entry, blocks, payload)
+            await self._vector_store.write(entry, blocks, [payload])
             if request.kind == VectorKind.SHARD and not self._context.is_in_site(sender):
                 self._intake_bytes.add_bytes(len(payload), get_time())
             return await self._vector_store.is_stored(entry)

@@ -16,7 +16,8 @@ import msgspec
 from hubfleet.aggregation.admission import Submit
 from hubfleet.aggregation.manifest import encode_shard_map
 from hubfleet.aggregation.transfer import Transfers
-from hubfleet.aggregation.vector_store import CHECKSUM_ERROR_REASON, WeightedSum
+from hubfleet.aggregation.vector_store import CHECKSUM_ERROR_REASON
+from hubfleet.aggregation.weighted_sum import WeightedSum
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.record import UpdateKey
@@ -59,7 +60,7 @@ class Upload:
     async def run(self, on_delivered: Callable[[], None]) -> list[UpdateKey]:
         """Submit under every plan until cancelled, or return the keys that another batch has taken.
 
-        Raises WrongSumError, or OSError if the vector cannot be encoded.
+        Raises WrongSumError.
         """
         self._transfers.upload_count += 1
         try:
@@ -69,7 +70,7 @@ class Upload:
 
     async def _submit_under_each_plan(self, on_delivered: Callable[[], None]) -> list[UpdateKey]:
         current_plan, transfers = self._current_plan, self._transfers
-        manifest = await transfers.build_sent_manifest(self._vector, may_quantize=True)
+        manifest = self._vector.manifest
         first_round: int | None = None
         while True:
             await current_plan.changed.wait_until(
@@ -189,7 +190,7 @@ class Upload:
         if self._is_link_bound and best_seconds < math.inf:
             # Other batches of this peer have shared the uplink.
             sent_bytes = max(1, self._transfers.sent_bytes.total_bytes - start_bytes)
-            vector_count = sent_bytes / self._transfers.chunk_layout.vector_size
+            vector_count = sent_bytes / self._transfers.get_size(self._vector)
             best_seconds = min(best_seconds, (get_time() - start_time) / vector_count)
             self._record_duration(self._extrapolate_duration(start_time), best_seconds)
         return plan
@@ -275,7 +276,7 @@ class Upload:
             return context.settings.collect_timeout / 2
         return max(
             transfers.estimate_wan_seconds(),
-            context.roster.estimate_intake_seconds(plan.hubs, transfers.chunk_layout.vector_size),
+            context.roster.estimate_intake_seconds(plan.hubs, transfers.get_size(self._vector)),
         )
 
     def _list_unconfirmed(self, owner: int) -> list[int]:

@@ -1,5 +1,7 @@
 """The vectors that this peer holds for the data path, each in a file with a digest per block.
 
+A file has the encoded chunks from offset 0. That of an update also has its manifest, at the offset vector_size.
+
 Updates are durable, in updates/. Everything else can be computed again from them, and lives in
 scratch/ without fsync.
 
@@ -14,27 +16,33 @@ import itertools
 import logging
 import math
 import posixpath
-from collections.abc import Callable, Coroutine, Iterable, Sequence
+from collections.abc import Callable, Coroutine, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Any, Self
+from typing import Any
 
 import msgspec
 
-from hubfleet.aggregation.manifest import ChunkLayout, Manifest, compute_update_digest
+from hubfleet.aggregation.encoding import VectorCodec, WrongSumError
+from hubfleet.aggregation.manifest import (
+    ChunkLayout,
+    Manifest,
+    compute_encoding_digest,
+    compute_update_digest,
+)
 from hubfleet.aggregation.site_tree import FAN_IN
 from hubfleet.archive.space import check_voting_space
-from hubfleet.codec.checksum import Checksum, ChecksumCalculator
-from hubfleet.codec.recomputation import compute_verified_sum
+from hubfleet.codec.chunks import CorruptChunkError
+from hubfleet.codec.quantization import RoundingError
 from hubfleet.context import PeerContext
 from hubfleet.errors import InvalidUpdateError
 from hubfleet.fault_table import QUARANTINE_TIMEOUT_FACTOR
 from hubfleet.ledger.record import UpdateKey, parse_update_key
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
-from hubfleet.model.layout import Coefficient, Layout
+from hubfleet.model.layout import Layout
 from hubfleet.overlay.plan import PHASE_ONE_HEARTBEATS, CurrentPlan
-from hubfleet.runtime.buffers import DIGEST_SIZE, Buffer, compute_block_digests
+from hubfleet.runtime.buffers import DIGEST_SIZE, Buffer
 from hubfleet.runtime.tasks import ResultT, Signal, get_time, run_until_first
 from hubfleet.storage.disk import is_out_of_space
 from hubfleet.storage.durable import (
@@ -67,10 +75,6 @@ class ChecksumError(CorruptionError):
     """A vector is stored as it was written, but it is not what its manifest describes."""
 
 
-class WrongSumError(Exception):
-    """This peer's sum does not match the checksums of its terms. It is no OSError, since a retry is no remedy."""
-
-
 class _ReadBackError(CorruptionError):
     """A vector that has just been written cannot be read."""
 
@@ -86,6 +90,7 @@ class Entry:
     manifest: Manifest
     kind: VectorKind
     path: str
+    chunk_layout: ChunkLayout
     digests: dict[int, bytes] = field(default_factory=dict)
     """The digest of each block that is in the file."""
     verified_chunks: set[int] = field(default_factory=set)
@@ -110,26 +115,6 @@ class Entry:
         return self.manifest.id, self.kind
 
 
-@dataclass(frozen=True, eq=False)
-class WeightedSum:
-    """The weighted mean of complete entries. It is summed as it is sent, and never stored."""
-
-    manifest: Manifest
-    terms: Sequence[tuple[float, Entry]]
-    is_for_removal: bool = False
-    """Whether it is sent with a RemovalOffer."""
-
-    @classmethod
-    def from_entries(cls, entries: Sequence[Entry]) -> Self:
-        if len(entries) == 1:
-            return cls(entries[0].manifest, [(1.0, entries[0])])
-        entries = sorted(
-            entries, key=lambda item: (len(item.manifest.updates) > 1, item.manifest.updates[0].peer)
-        )
-        manifest = Manifest.combine([entry.manifest for entry in entries])
-        return cls(manifest, [(item.manifest.sample_count / manifest.sample_count, item) for item in entries])
-
-
 class VectorStore:
     def __init__(
         self,
@@ -140,8 +125,10 @@ class VectorStore:
         probe_disk: Callable[[], object],
     ) -> None:
         """report_error is told when a write fails, and probe_disk is called when one takes long."""
-        self.chunk_layout = ChunkLayout(layout.vector_size)
-        self.calculator = ChecksumCalculator(layout, self.chunk_layout.chunk_size)
+        self.codec = VectorCodec(layout)
+        self.chunk_layout, self.calculator = self.codec.chunk_layout, self.codec.calculator
+        self.update_size = layout.vector_size
+        """The encoded size of the largest recent update, on which the estimates of transfer times rest."""
         self.can_read = True
         """False while the latest complete vector could not be read back. No round then waits for this peer."""
         self.entries: dict[tuple[bytes, VectorKind], Entry] = {}
@@ -260,10 +247,9 @@ class VectorStore:
             with suppress(OSError):
                 await disk.run(lambda: disk.remove(path))
         else:
-            if (known := self.entries.get(entry.key)) and not known.is_complete:
-                self.remove([known])  # Its sender may never finish it.
+            self._remove_incomplete(entry.manifest)  # Its sender may never finish it.
             entry.used_time = get_time()
-            if not self.entries.setdefault(entry.key, entry).is_durable:
+            if not (self.find_update(name) or self.entries.setdefault(entry.key, entry)).is_durable:
                 return  # The fsync of a new copy may still fail.
         self._unloaded_names.pop(name, None)
 
@@ -283,21 +269,24 @@ class VectorStore:
 
     def _read_update(self, path: str, evicts_cache: bool) -> Entry:
         """Blocks. Raises OSError."""
-        disk, chunk_layout = self._context.disk, self.chunk_layout
+        disk = self._context.disk
         if evicts_cache:
             disk.evict_cache(path)
-        trailer = disk.read(path, chunk_layout.vector_size)
+        trailer = disk.read(path, self.layout.vector_size)
         manifest = _decode_trailer(trailer)
-        vector = disk.read(path, 0, chunk_layout.vector_size)
-        digests = compute_block_digests(vector, chunk_layout.block_size)
+        chunk_layout = self.chunk_layout.with_sizes(manifest.chunk_sizes)
+        vector = disk.read(path, 0, chunk_layout.encoded_size)
+        digests = chunk_layout.compute_digests(chunk_layout.blocks, vector)
         _check_update(manifest, digests)
-        manifest = self._measure_update(manifest, vector)
+        if not manifest.encoding_digests:
+            manifest = self._measure_update(manifest, vector)
         if path != _name_update(manifest):
             raise CorruptionError("a power loss undid the renaming of a reused file")
         entry = Entry(
             manifest,
             VectorKind.UPDATE,
             path,
+            chunk_layout,
             dict(enumerate(digests)),
             set(chunk_layout.chunks),
             is_complete=True,
@@ -313,7 +302,7 @@ class VectorStore:
 
     def _rewrite_file(self, trailer: bytes, entry: Entry) -> None:
         """Write the same bytes in place, since the disk may be full."""
-        disk, chunk_layout = self._context.disk, self.chunk_layout
+        disk, chunk_layout = self._context.disk, entry.chunk_layout
         disk.write(entry.path, chunk_layout.vector_size, [trailer])
         disk.write(entry.path, 0, [self._read_blocks(entry, chunk_layout.blocks)])
 
@@ -328,7 +317,7 @@ class VectorStore:
                 logger.debug("cannot rewrite the update file %s: %s", entry.path, error)
 
     def _measure_update(self, manifest: Manifest, vector: Buffer) -> Manifest:
-        """Store versions 1 and 2 have no checksums, and other norms or none."""
+        """Store versions 1 and 2 have no checksums, and other norms or none. Up to 5, the chunks can be smaller."""
         try:
             norms = self.layout.measure_norms(vector)
         except InvalidUpdateError as error:
@@ -337,37 +326,51 @@ class VectorStore:
             manifest, norms=(norms,), checksum=self.calculator.compute_checksum(vector)
         )
 
-    def open_entry(self, manifest: Manifest, kind: VectorKind) -> Entry:
-        """Return the entry for manifest, empty if it is new."""
+    def get_entry(self, manifest: Manifest, kind: VectorKind) -> Entry | None:
+        """An update has one file name, so the first of its encodings to be complete stands for all others."""
         entry = self.entries.get((manifest.id, kind))
-        if entry is None:
+        return entry or (self.find_update(manifest.updates[0].id) if kind == VectorKind.UPDATE else None)
+
+    def open_entry(self, manifest: Manifest, kind: VectorKind) -> Entry:
+        """Return the entry for manifest, empty if it is new. Raises RefusedError for invalid chunk sizes."""
+        if (entry := self.get_entry(manifest, kind)) is None:
+            chunk_layout = self.chunk_layout.with_sizes(manifest.chunk_sizes)
+            if kind == VectorKind.UPDATE:
+                self._remove_incomplete(manifest)
             self._file_count += 1
             directory = UPDATE_DIRECTORY if kind == VectorKind.UPDATE else SCRATCH_DIRECTORY
-            entry = Entry(manifest, kind, f"{directory}/{self._file_count}{TEMPORARY_SUFFIX}")
+            entry = Entry(manifest, kind, f"{directory}/{self._file_count}{TEMPORARY_SUFFIX}", chunk_layout)
             self.entries[entry.key] = entry
         entry.used_time = get_time()
         return entry
 
+    def _remove_incomplete(self, manifest: Manifest) -> None:
+        """Remove the partial copies of the update in manifest, in any encoding."""
+        updates = (entry for entry in self.entries.values() if entry.kind == VectorKind.UPDATE)
+        self.remove(
+            [item for item in updates if item.manifest.batch == manifest.batch and not item.is_complete]
+        )
+
     async def write(
-        self, entry: Entry, blocks: range, data: Buffer, digests: Sequence[bytes] | None = None
+        self, entry: Entry, blocks: range, parts: Sequence[Buffer], digests: Sequence[bytes] | None = None
     ) -> None:
-        """Add blocks to entry. Raises OSError. A cancelled caller does not interrupt the write.
+        """Add blocks, the concatenation of parts, to entry. Raises OSError. Cancellation does not interrupt it.
 
         The last blocks of an update return once it is durable. Another peer's can be summed and sent on
         meanwhile. An own one cannot, since after a crash it would supersede the next one of its base round.
         """
-        task = self._context.tasks.spawn(self._write(entry, blocks, data, digests))
+        task = self._context.tasks.spawn(self._write(entry, blocks, parts, digests))
         if error := await asyncio.shield(task):
             raise error
 
     async def _write(
-        self, entry: Entry, blocks: range, data: Buffer, digests: Sequence[bytes] | None
+        self, entry: Entry, blocks: range, parts: Sequence[Buffer], digests: Sequence[bytes] | None
     ) -> OSError | None:
-        disk, chunk_layout = self._context.disk, self.chunk_layout
+        disk, chunk_layout = self._context.disk, entry.chunk_layout
         is_update = entry.kind == VectorKind.UPDATE
         is_own_update = is_update and entry.manifest.updates[0].peer == self._context.peer_id
         # Received vectors leave space for this peer's own update.
-        own_bytes = 0 if is_own_update else chunk_layout.vector_size
+        own_bytes = 0 if is_own_update else self.update_size
 
         def sync_update() -> None:
             disk.sync_file(entry.path)
@@ -380,10 +383,12 @@ class VectorStore:
             if not entry.is_created:
                 (self._spare_files if is_update else disk).create(entry.path)
                 entry.is_created = True
-            check_voting_space(self._context, len(data) + own_bytes)  # A refusal frees the spare file.
-            disk.write(entry.path, chunk_layout.get_offset(blocks), [data])
+            check_voting_space(
+                self._context, chunk_layout.get_size(blocks) + own_bytes
+            )  # A refusal frees the spare file.
+            disk.write(entry.path, chunk_layout.get_offset(blocks), parts)
             entry.digests.update(
-                zip(blocks, digests or compute_block_digests(data, chunk_layout.block_size), strict=True)
+                zip(blocks, digests or chunk_layout.compute_digests(blocks, *parts), strict=True)
             )
             self._verify_chunks(entry, chunk_layout.get_covering_chunks(blocks))
             if is_update and len(entry.verified_chunks) == len(chunk_layout.chunks):
@@ -411,6 +416,8 @@ class VectorStore:
                     return None
                 if len(entry.verified_chunks) == len(chunk_layout.chunks):
                     entry.is_complete = True
+                    if updates := self.list_complete(VectorKind.UPDATE):
+                        self.update_size = max(item.chunk_layout.encoded_size for item in updates)
                     self.changed.notify()
                     if is_update and not entry.is_durable:
                         await self._wait_for_phase_one()
@@ -482,21 +489,25 @@ class VectorStore:
 
     def _verify_chunks(self, entry: Entry, chunks: range) -> None:
         """Read back those of chunks that are whole, so that a wrong or unreadable one is never confirmed. Blocks."""
-        chunk_layout, checksum = self.chunk_layout, entry.manifest.get_checksum()
+        chunk_layout, checksum = entry.chunk_layout, entry.manifest.get_checksum()
         whole = [
             index
             for index in chunks
             if all(map(entry.digests.__contains__, chunk_layout.get_blocks(range(index, index + 1))))
         ]
         while whole:
-            blocks = chunk_layout.get_blocks(chunks := chunk_layout.pop_chunks(whole, MAX_REQUEST_BYTES))
+            blocks = chunk_layout.get_blocks(chunks := self.chunk_layout.pop_chunks(whole, MAX_REQUEST_BYTES))
             try:
                 data = self._read_blocks(entry, blocks)
             except OSError as error:
                 self.can_read = False
                 raise _ReadBackError(f"it cannot read a vector that it has just written: {error}") from error
             self.can_read = True
-            if self.calculator.find_wrong_offsets(checksum, chunk_layout.get_offset(blocks), data):
+            try:
+                values = self.codec.decode_stream(chunk_layout, chunks, data)
+            except CorruptChunkError as error:
+                raise ChecksumError(CHECKSUM_ERROR_REASON) from error
+            if not self.codec.matches_checksum(chunks, values, checksum):
                 raise ChecksumError(CHECKSUM_ERROR_REASON)
             entry.verified_chunks.update(chunks)
 
@@ -518,7 +529,7 @@ class VectorStore:
     async def _check_updates(self) -> None:
         """Read a block and the trailer of each update from the device. Nothing else reads a waiting update."""
         context = self._context
-        for index in itertools.cycle(self.chunk_layout.blocks):
+        for index in itertools.count():
             entries = [entry for entry in self.entries.values() if entry.is_durable]
             await asyncio.sleep(UPDATE_CHECK_HEARTBEATS * context.heartbeat_interval)
             for entry in filter(self.contains, entries):
@@ -534,6 +545,7 @@ class VectorStore:
     def _read_device_block(self, entry: Entry, index: int) -> None:
         if entry.pending_rewrite is None:  # After a failed fsync, only the page cache may have the vector.
             self._context.disk.evict_cache(entry.path)
+        index %= len(entry.chunk_layout.blocks)
         self._read_blocks(entry, range(index, index + 1))
         try:
             _decode_trailer(self._context.disk.read(entry.path, self.chunk_layout.vector_size))
@@ -557,7 +569,7 @@ class VectorStore:
                 self.changed.notify()
 
     def _read_blocks(self, entry: Entry, blocks: range) -> bytes:
-        chunk_layout = self.chunk_layout
+        chunk_layout = entry.chunk_layout
         offset = chunk_layout.get_offset(blocks)
         try:
             data = self._context.disk.read(entry.path, offset, chunk_layout.get_size(blocks))
@@ -568,58 +580,31 @@ class VectorStore:
             data = self._context.disk.read(
                 _name_update(entry.manifest), offset, chunk_layout.get_size(blocks)
             )
-        if compute_block_digests(data, chunk_layout.block_size) != [entry.digests[index] for index in blocks]:
+        if chunk_layout.compute_digests(blocks, data) != [entry.digests[index] for index in blocks]:
             raise CorruptionError(f"{entry.path} is damaged")
         return data
 
-    async def read_vector(self, vector: WeightedSum, blocks: range) -> Buffer:
-        """Raises OSError or WrongSumError."""
-        if len(vector.terms) == 1:
-            return await self.sum_blocks(vector.terms, blocks, None)
-        chunk_layout = self.chunk_layout
-        covering = chunk_layout.get_blocks(chunk_layout.get_covering_chunks(blocks))
-        data = await self.sum_blocks(vector.terms, covering, vector.manifest.get_checksum())
-        return memoryview(data)[chunk_layout.get_offset(blocks) - chunk_layout.get_offset(covering) :][
-            : chunk_layout.get_size(blocks)
-        ]
+    async def read_entries(
+        self, entries: Sequence[Entry], chunks: range, consume: Callable[[Iterator[bytes]], ResultT]
+    ) -> ResultT:
+        """Return consume(the encoded chunks of each entry), computed in a thread. Raises OSError or WrongSumError.
 
-    def add_terms(
-        self,
-        offset: int,
-        terms: Iterable[tuple[Coefficient, Buffer]],
-        checksum: Checksum | None,
-        is_single: bool,
-    ) -> Buffer:
-        """Return the sum of terms, which are whole chunks from offset. Blocks. Raises WrongSumError.
-
-        is_single says that the only term has the coefficient 1.
+        A damaged entry is removed.
         """
-        total = next(iter(terms))[1] if is_single else compute_verified_sum(self.layout, offset, terms)
-        if total is None:
-            raise WrongSumError("two computations of its sum differ")
-        if checksum and self.calculator.find_wrong_offsets(checksum, offset, total):
-            raise WrongSumError("its sum does not match the updates' checksums")
-        return total
-
-    async def sum_blocks(
-        self, terms: Sequence[tuple[Coefficient, Entry]], blocks: range, checksum: Checksum | None
-    ) -> Buffer:
-        """Return the weighted sum of verified blocks, and drop a damaged entry. Raises OSError or WrongSumError."""
         current: list[Entry] = []
 
-        def read_terms() -> Iterable[tuple[Coefficient, Buffer]]:
-            for coefficient, entry in terms:
+        def read_chunks() -> Iterator[bytes]:
+            for entry in entries:
                 current[:] = [entry]
-                data = self._read_blocks(entry, blocks)
+                data = self._read_blocks(entry, entry.chunk_layout.get_blocks(chunks))
                 entry.is_unreadable = False
-                yield coefficient, data
+                yield data
 
-        offset, is_single = self.chunk_layout.get_offset(blocks), len(terms) == 1 and terms[0][0] == 1.0
         try:
-            return await self.run_on_disk(lambda: self.add_terms(offset, read_terms(), checksum, is_single))
-        except WrongSumError as error:
+            return await self.run_on_disk(lambda: consume(read_chunks()))
+        except (WrongSumError, RoundingError, CorruptChunkError) as error:  # Each chunk was decoded before.
             self._context.faults.report_own_fault(error)
-            raise
+            raise WrongSumError(str(error)) from error
         except OSError as error:
             if current:
                 self._handle_read_error(current[0], error)
@@ -746,8 +731,11 @@ def _is_expendable(entry: Entry) -> bool:
 
 def _check_update(manifest: Manifest, block_digests: Sequence[bytes]) -> None:
     update = manifest.updates[0]
-    if (
-        len(manifest.updates) != 1
-        or compute_update_digest(block_digests, update.sample_count) != update.digest
-    ):
+    if manifest.encoding_digests:
+        is_intact = manifest.encoding_digests == (
+            compute_encoding_digest(block_digests, manifest.chunk_sizes),
+        )
+    else:
+        is_intact = compute_update_digest(block_digests, update.sample_count) == update.digest
+    if len(manifest.updates) != 1 or not is_intact:
         raise CorruptionError(f"the content of update {update.id} does not match its digest")

@@ -1,1 +1,1 @@
-"""The 8-bit encoding of vectors, and the checks that detect wrong arithmetic. No I/O."""
+"""The encoding of vectors, and the checks that detect wrong arithmetic. No I/O."""

@@ -20,8 +20,9 @@ import msgspec
 import numpy as np
 from blake3 import blake3
 
+from hubfleet.codec.chunks import MAX_EXACT_VALUE_COUNT
 from hubfleet.model.header import Array
-from hubfleet.model.layout import Layout
+from hubfleet.model.layout import Coefficient, Layout
 from hubfleet.runtime.buffers import Buffer
 
 FLOAT32_ERROR = 2.0**-23
@@ -39,10 +40,14 @@ class Checksum(msgspec.Struct, frozen=True, array_like=True):
     """The projection and the magnitude of each cell, as little-endian float64."""
     level_count: Annotated[int, msgspec.Meta(ge=1, le=2**16)] = 1
     """How often the vector has been rounded since its terms were measured, plus 1."""
+    variances: bytes = b""
+    """The expected sum of the squared errors of the compact precision, for each of ChunkCodec.rounded_tensor_names,
+    as little-endian float64. Empty if all are 0."""
 
     @classmethod
-    def from_cells(cls, cells: Array, level_count: int = 1) -> Self:
-        return cls(cells.astype("<f8").tobytes(), level_count)
+    def from_cells(cls, cells: Array, level_count: int = 1, variances: Array | None = None) -> Self:
+        encoded = variances.astype("<f8").tobytes() if variances is not None and variances.any() else b""
+        return cls(cells.astype("<f8").tobytes(), level_count, encoded)
 
     @property
     def cells(self) -> Array:
@@ -50,10 +55,23 @@ class Checksum(msgspec.Struct, frozen=True, array_like=True):
         return np.frombuffer(self.data, "<f8").reshape(-1, 2)
 
 
-def combine_checksums(terms: Sequence[tuple[float | Array, Checksum]]) -> Checksum:
-    """Return the checksum of a weighted sum. A coefficient is one number, or an array with one per cell."""
-    cells = sum(np.reshape(coefficient, (-1, 1)) * checksum.cells for coefficient, checksum in terms)
-    return Checksum.from_cells(np.asarray(cells), 1 + max(checksum.level_count for _, checksum in terms))
+def combine_checksums(
+    terms: Sequence[tuple[Coefficient, Checksum]], are_statistics: Array | bool = False
+) -> Checksum:
+    """Return the checksum of a weighted sum. are_statistics has the cells that take the second of two coefficients."""
+    cells, variances = np.zeros(1), np.zeros(1)
+    for coefficient, checksum in terms:
+        first, second = coefficient if isinstance(coefficient, tuple) else (coefficient, coefficient)
+        cells = cells + np.where(are_statistics, second, first).reshape(-1, 1) * checksum.cells
+        if checksum.variances:  # The roundings of the terms are independent.
+            variances = variances + first * first * np.frombuffer(checksum.variances, "<f8")
+    return Checksum.from_cells(cells, 1 + max(checksum.level_count for _, checksum in terms), variances)
+
+
+def join_checksums(parts: Sequence[Checksum], unrounded: Checksum) -> Checksum:
+    """Return the checksum of a vector after its rounding. parts cover disjoint chunks, and all or none of them."""
+    earlier_errors = Checksum(bytes(len(unrounded.data)), 1, unrounded.variances)
+    return combine_checksums([(1.0, item) for item in (*parts, earlier_errors)]) if parts else unrounded
 
 
 @functools.cache
@@ -84,7 +102,8 @@ class ChecksumCalculator:
             self._run_cells.append(indexes.setdefault((range_offset, is_float64, is_statistic), len(indexes)))
             value_counts[self._run_cells[-1]] += (stop - start) // (8 if is_float64 else 4)
         self.cell_count = len(indexes)
-        self._range_offsets, are_float64, self._are_statistics = map(np.array, zip(*indexes, strict=True))
+        self._range_offsets, are_float64, self.are_statistics = map(np.array, zip(*indexes, strict=True))
+        self._variances_size = 8 * len(layout.list_parameters(MAX_EXACT_VALUE_COUNT + 1))
         self._relative_errors = np.where(are_float64, FLOAT64_ERROR, FLOAT32_ERROR)
         # Below the smallest normal number the error is absolute, and a processor may flush the value to 0.
         smallest_products = np.where(are_float64, 2.0**-1022, 2.0**-126 * WEIGHT_SCALE)
@@ -119,15 +138,14 @@ class ChecksumCalculator:
     def compute_checksum(self, vector: Buffer) -> Checksum:
         return Checksum.from_cells(self.measure_range(0, vector))
 
-    def expand_coefficient(self, parameter_coefficient: float, statistic_coefficient: float) -> Array:
-        """Return the coefficient of each cell, for combine_checksums."""
-        return np.where(self._are_statistics, statistic_coefficient, parameter_coefficient)
-
     def is_well_formed(self, checksum: Checksum | None) -> bool:
         """Return whether a checksum from another peer can be one of this layout."""
         if checksum is None or len(checksum.data) != 16 * self.cell_count:
             return False
-        return bool(np.isfinite(checksum.cells).all())
+        if len(checksum.variances) not in (0, self._variances_size):
+            return False
+        variances = np.frombuffer(checksum.variances, "<f8")
+        return bool(np.isfinite(checksum.cells).all() and ((variances >= 0) & (variances < np.inf)).all())
 
     def compute_tolerances(self, checksum: Checksum) -> Array:
         """Return, for each cell, how far the projection of a correct vector can be from that in checksum."""

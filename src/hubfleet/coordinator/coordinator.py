@@ -243,9 +243,7 @@ class Coordinator:
         # 4,000 signatures take a second, and the event loop is also a hub's. Concurrent verifications
         # would contend for the GIL, and occupy the threads that write the chunks.
         async with self._verification_lock:
-            await context.disk.run(
-                lambda: verify_signatures(context.keyring, manifest.updates, manifest.signatures)
-            )
+            await context.disk.run(lambda: verify_signatures(context.keyring, manifest))
         self._check_running()
         context.messenger.prepare_calls(self.round.assignment.hubs)
         self.changed.notify()

@@ -37,6 +37,7 @@ from hubfleet.aggregation.reduction import ReduceShard, RoundInputs, Shard
 from hubfleet.archive.progress import compute_progress
 from hubfleet.archive.space import is_archive_full
 from hubfleet.codec.checksum import ChecksumCalculator
+from hubfleet.codec.error_bounds import encode_error_bounds
 from hubfleet.consensus.liveness import FreshSet, LivenessTracker
 from hubfleet.consensus.messages import Flag, Heartbeat, HeartbeatResponse, select_flagged
 from hubfleet.consensus.paxos import Ballot, PromiseTally
@@ -241,8 +242,7 @@ class Round:
     def on_shard(self, hub: int, shard: Shard, now: float) -> None:
         assert self.phase == Phase.REDUCE
         assert self._content is not None
-        if len(shard.chunk_digests) == len(shard.chunk_sizes) == len(self._content.shards[hub]):
-            self._content.finished_shards[hub] = shard
+        if self._content.add_shard(hub, shard):
             self._shard_progress[hub].set_remaining_count(0, now)
             self._progress_time = now
         else:
@@ -620,6 +620,7 @@ class Round:
         record = ledger.build_record(
             result.model,
             delta=candidate.delta,
+            error_bounds=encode_error_bounds(candidate.checksum.variances if candidate.checksum else b""),
             hubs=candidate.hubs,
             batches=inputs.batches,
             rejections=rejections,

@@ -8,7 +8,8 @@ from hubfleet.aggregation.limits import Limits
 from hubfleet.aggregation.manifest import ChunkLayout, ShardMap, list_placed_chunks
 from hubfleet.aggregation.reduction import ReduceShard, Shard
 from hubfleet.aggregation.spec import compute_aggregation_spec
-from hubfleet.codec.checksum import ChecksumCalculator
+from hubfleet.codec.checksum import ChecksumCalculator, join_checksums
+from hubfleet.codec.quantization import CHANGE_STEP_RATIO
 from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import ModelManifest
@@ -50,12 +51,25 @@ class RoundContent:
         for term in spec.terms:
             self._groups.setdefault(shard_maps[term[1]], []).append(term)
         self._checksum = spec.checksum
+        self._step_ratio = CHANGE_STEP_RATIO if ledger.roster.settings.is_compact else None
+        self._calculator = calculator
         self._inputs_digest = compute_message_digest(spec.round_inputs)
 
     def build_request(self, hub: int) -> ReduceShard:
         assert self._checksum is not None
         groups, shard = tuple((item, tuple(terms)) for item, terms in self._groups.items()), self.shards[hub]
-        return ReduceShard(self._round, shard.start, len(shard), groups, self._checksum, self.round_inputs)
+        return ReduceShard(
+            self._round, shard.start, len(shard), groups, self._checksum, self.round_inputs, self._step_ratio
+        )
+
+    def add_shard(self, hub: int, shard: Shard) -> bool:
+        """Return whether shard is the finished shard of hub."""
+        has_checksum = (
+            self._calculator.is_well_formed(shard.checksum) if self._step_ratio else not shard.checksum
+        )
+        if has_checksum and len(shard.chunk_digests) == len(shard.chunk_sizes) == len(self.shards[hub]):
+            self.finished_shards[hub] = shard
+        return self.finished_shards.get(hub) is shard
 
     def get_shard_owners(self, hub: int) -> int:
         """Return the bitmap of the peers that hold chunks of the shard of hub."""
@@ -75,6 +89,7 @@ class RoundContent:
             self.round_inputs.plan_id,
             self._hubs,
             delta if digests else None,
-            self._checksum,
+            self._checksum
+            and join_checksums([item.checksum for item in shards if item.checksum], self._checksum),
             self._inputs_digest,
         )

@@ -185,6 +185,8 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True):
     size_history: SizeHistory | None = None
     scales: tuple[LegacyScale, ...] = ()
     """The predecessor of size_history, only in records of store version 2."""
+    error_bounds: bytes = b""
+    """See codec/error_bounds.py. Empty unless an input of the round is rounded, which makes its precision compact."""
 
 
 _record_decoder = msgspec.msgpack.Decoder(Record)

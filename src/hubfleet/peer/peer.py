@@ -11,6 +11,7 @@ import msgspec
 
 from hubfleet.aggregation.manifest import Metrics
 from hubfleet.aggregation.vector_store import VectorKind
+from hubfleet.codec.error_bounds import decode_error_bounds
 from hubfleet.components import PeerComponents
 from hubfleet.context import PeerContext
 from hubfleet.coordinator.round_driver import RoundDriver
@@ -314,6 +315,8 @@ class Peer:
             # A stop can leave a stored round ahead of the state file, and of the log of changes.
             raise UnavailableError(f"this peer has not fetched the roster of round {body.round} yet")
         replacement = self._context.ledger.find_replacement(body.round)
+        model_format = self._context.ledger.find_model_format(self._context.genesis, body.round)
+        layout = self.layout if model_format == self._context.model_format else model_format.create_layout()
         return RoundView(
             round=body.round,
             record_hash=commit.record.hash.hex(),
@@ -342,6 +345,8 @@ class Peer:
             is_recovered=is_recovered(commit, self._context.ledger),
             evaluated_round=body.round - 1 if body.round else None,
             is_replaced=replacement is not None,
+            precision="compact" if body.error_bounds else "exact",
+            error_bounds=decode_error_bounds(layout, body.error_bounds) if body.error_bounds else {},
             source_round=replacement.source_round if replacement else None,
         )
 

@@ -15,7 +15,8 @@ from itertools import chain
 
 from hubfleet.aggregation.replica_client import ReplicaClient, ReplicaState
 from hubfleet.aggregation.routes import Routes
-from hubfleet.aggregation.vector_store import Entry, VectorKind, VectorStore, WeightedSum
+from hubfleet.aggregation.vector_store import Entry, VectorKind, VectorStore
+from hubfleet.aggregation.weighted_sum import WeightedSum
 from hubfleet.context import PeerContext
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.updates.replica_locator import FAN_OUT_HEARTBEATS, ReplicaLocator

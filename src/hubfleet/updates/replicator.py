@@ -11,7 +11,8 @@ from hubfleet.aggregation.authorship import sign_update
 from hubfleet.aggregation.replica_client import ReplicaClient
 from hubfleet.aggregation.routes import STANDBY_COUNT, Routes
 from hubfleet.aggregation.transfer import Transfers
-from hubfleet.aggregation.vector_store import Entry, VectorKind, VectorStore, WeightedSum
+from hubfleet.aggregation.vector_store import Entry, VectorKind, VectorStore
+from hubfleet.aggregation.weighted_sum import WeightedSum
 from hubfleet.context import PeerContext
 from hubfleet.overlay.plan import CurrentPlan
 from hubfleet.runtime.tasks import Signal, get_time, run_until_first
@@ -80,7 +81,7 @@ class UpdateReplicator:
 
     async def _keep_copy(self, entry: Entry) -> None:
         context = self._context
-        signature = sign_update(context.keyring, entry.manifest.updates[0])
+        signature = sign_update(context.keyring, entry.manifest)
         entry.manifest = msgspec.structs.replace(entry.manifest, signatures=(signature,))
         if len(context.site_peer_ids) == 1 or context.settings.has_remote_acknowledgement:
             # The copy leaves the site, and a hub can take it without a further hop.

@@ -1,22 +1,16 @@
 """Accepts this peer's updates, and derives the state of any update from the records."""
 
 import math
+from functools import partial
 
-from hubfleet.aggregation.manifest import (
-    MAX_METRIC_COUNT,
-    MAX_METRIC_NAME_LENGTH,
-    Manifest,
-    Metrics,
-    Norms,
-    compute_update_digest,
-)
+from hubfleet.aggregation.encoding import choose_site_step_ratio
+from hubfleet.aggregation.manifest import MAX_METRIC_COUNT, MAX_METRIC_NAME_LENGTH, Metrics
 from hubfleet.aggregation.vector_store import Entry, VectorKind, VectorStore
-from hubfleet.codec.checksum import Checksum
+from hubfleet.codec.quantization import UPDATE_STEP_RATIO, RoundingError
 from hubfleet.context import PeerContext
 from hubfleet.errors import ConflictError, InvalidUpdateError, NotFoundError, UnavailableError
 from hubfleet.ledger.record import LOST_REASON, MAX_SAMPLE_COUNT, Update, parse_update_key
-from hubfleet.model.layout import Layout
-from hubfleet.runtime.buffers import Buffer, compute_block_digests
+from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import get_time
 from hubfleet.updates.drain import UpdateDrain
 from hubfleet.updates.outcomes import UpdateOutcomes
@@ -33,7 +27,6 @@ class Updates:
     def __init__(
         self,
         context: PeerContext,
-        layout: Layout,
         vector_store: VectorStore,
         replicator: UpdateReplicator,
         locator: ReplicaLocator,
@@ -42,7 +35,6 @@ class Updates:
         pending_keys: PendingKeys,
     ) -> None:
         self._context = context
-        self._layout = layout
         self._vector_store = vector_store
         self._replicator = replicator
         self._locator = locator
@@ -52,32 +44,30 @@ class Updates:
 
     async def submit(self, base_round: int, sample_count: int, vector: Buffer, metrics: Metrics) -> str:
         """base_round must not be above the ledger's round."""
-        context, chunk_layout = self._context, self._vector_store.chunk_layout
+        context, vector_store, key = self._context, self._vector_store, (self._context.peer_id, base_round)
         _check_numbers(base_round, sample_count, metrics)
-
-        def inspect_vector() -> tuple[Norms, Checksum, list[bytes]]:
-            norms = self._layout.measure_norms(vector)
-            checksum = self._vector_store.calculator.compute_checksum(vector)
-            return norms, checksum, compute_block_digests(vector, chunk_layout.block_size)
-
-        norms, checksum, digests = await context.disk.run(inspect_vector)
-        update = Update(
-            context.peer_id, base_round, sample_count, compute_update_digest(digests, sample_count)
-        )
+        step_ratio = self._choose_step_ratio(sample_count)
+        try:
+            manifest, chunks, digests = await context.disk.run(
+                partial(vector_store.codec.encode_update, key, sample_count, vector, metrics, step_ratio)
+            )
+        except RoundingError as error:
+            context.faults.report_own_fault(error)
+            raise UnavailableError(f"cannot encode the update: {error}") from error
+        del vector
+        update = manifest.updates[0]
         if context.ledger.settled.is_open(update.key):
             self._check_pending(update)
             await self._pending_keys.save_key(base_round)
         if context.ledger.settled.is_open(update.key):
             self._check_pending(update)  # Another submission may have passed during the wait.
-            entry = self._vector_store.open_entry(
-                Manifest.from_update(update, metrics, norms, checksum), VectorKind.UPDATE
-            )
+            entry = vector_store.open_entry(manifest, VectorKind.UPDATE)
             try:
-                await self._vector_store.write(entry, chunk_layout.blocks, vector, digests)
+                await vector_store.write(entry, entry.chunk_layout.blocks, chunks, digests)
             except OSError as error:
                 if context.ledger.settled.is_open(update.key):
                     raise UnavailableError(f"cannot write the update to disk: {error}") from error
-            del vector
+            del chunks
             if await self._wait_for_replica(entry):
                 self._check_drain(is_new=False)  # A denial may have arrived during the wait.
                 return update.id
@@ -89,6 +79,14 @@ class Updates:
         if outcome.reason == LOST_REASON:
             raise InvalidUpdateError(f"the update for base_round {base_round} was rejected as lost")
         return update.id
+
+    def _choose_step_ratio(self, sample_count: int) -> float | None:
+        """The second copy of a box that is alone in its site is that site's batch."""
+        context = self._context
+        if not context.settings.is_compact:
+            return None
+        is_alone = len(context.site_peer_ids) == 1
+        return choose_site_step_ratio(context.ledger, sample_count, 1) if is_alone else UPDATE_STEP_RATIO
 
     def _check_pending(self, update: Update) -> None:
         """Raise unless update repeats a pending update, or this peer can take a new one."""
@@ -110,7 +108,7 @@ class Updates:
     async def _wait_for_replica(self, entry: Entry) -> bool:
         """Return True once a second peer has entry on disk, or False once its key is settled."""
         context, replicator = self._context, self._replicator
-        copy_seconds = self._vector_store.chunk_layout.vector_size / context.member.uplink_bytes_per_second
+        copy_seconds = entry.chunk_layout.encoded_size / context.member.uplink_bytes_per_second
         timeout = ACKNOWLEDGE_TIMEOUT_FACTOR * context.settings.request_timeout
         deadline = get_time() + timeout + 2 * copy_seconds
         hard_deadline = deadline + MAX_RENEWAL_COUNT * timeout

@@ -9,8 +9,6 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 
-from hubfleet.aggregation.eight_bit import is_correctly_rounded
-from hubfleet.aggregation.eight_bit_codes import dequantize, quantize
 from hubfleet.aggregation.manifest import ChunkLayout
 from hubfleet.codec.checksum import WEIGHT_PERIOD, Checksum, ChecksumCalculator, combine_checksums
 from hubfleet.dissemination.rebuild import WrongModelError, find_wrong_chunks, rebuild_model
@@ -32,9 +30,7 @@ def create_calculator(weights, statistics=()):
 def sum_with_checksum(calculator, terms):
     """terms has a pair of coefficients, a vector and its checksum for each summand."""
     vector = calculator.layout.sum_weighted(0, [(pair, data) for pair, data, _ in terms])
-    return vector, combine_checksums(
-        [(calculator.expand_coefficient(*pair), item) for pair, _, item in terms]
-    )
+    return vector, combine_checksums([(pair, item) for pair, _, item in terms], calculator.are_statistics)
 
 
 def list_wrong_chunks(calculator, checksum, delta):
@@ -104,23 +100,6 @@ def test_correct_sums_always_pass_and_every_peer_rebuilds_the_same_model(weights
     assert calculator.is_well_formed(checksum)
     assert list_wrong_chunks(calculator, checksum, delta) == []
     assert_rebuild_is_deterministic(calculator.layout, parent, delta, round_number)
-
-
-@settings(deadline=None)
-@given(st.lists(st.integers(1, 300), min_size=1, max_size=3), st.data())
-def test_correct_8_bit_rounding_of_any_range_passes_and_a_wrong_value_does_not(lengths, data):
-    weights = {f"tensor{index}": np.zeros(length, np.float32) for index, length in enumerate(lengths)}
-    layout = create_calculator(weights | {"counter": np.zeros(2, np.int64)}, ["tensor1"]).layout
-    vector = draw_vector(data, layout)
-    offset = 8 * data.draw(st.integers(0, (layout.vector_size - 1) // 8))
-    size = min(8 * data.draw(st.integers(3, 200)), layout.vector_size - offset)
-
-    rounded = dequantize(layout, offset, size, quantize(layout, offset, size, 0, vector))
-
-    assert is_correctly_rounded(layout, offset, rounded, 0, vector)
-    values, peak = layout.split_range(offset, rounded)[1], np.abs(layout.split_range(0, vector)[1]).max()
-    values[-1] -= np.copysign(peak / 50 + 1e-30, values[-1])
-    assert not is_correctly_rounded(layout, offset, rounded, 0, vector)
 
 
 def test_rounding_errors_that_all_move_the_projection_in_one_direction_pass():

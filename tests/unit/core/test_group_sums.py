@@ -1,17 +1,15 @@
 """A hub adds up the partial results of batches that different peers hold."""
 
 import asyncio
-from functools import partial
 from types import SimpleNamespace
 from unittest import mock
 
 import numpy as np
 import pytest
 
-from hubfleet.aggregation.manifest import ChunkLayout
+from hubfleet.aggregation.encoding import VectorCodec
 from hubfleet.aggregation.reduction import ReduceShard, ShardReducer
-from hubfleet.aggregation.vector_store import VectorStore
-from hubfleet.codec.checksum import Checksum, ChecksumCalculator
+from hubfleet.codec.checksum import Checksum
 from hubfleet.model.files import encode_weights
 from hubfleet.model.header import extract_header
 from hubfleet.model.layout import Layout
@@ -22,13 +20,12 @@ def test_mean_of_equal_large_integer_deltas_is_exact_in_any_number_of_groups(gro
     rng = np.random.default_rng(group_count)
     layout = Layout(extract_header(encode_weights({"count": np.zeros(1000, np.int64)})))
     vector = rng.integers(2**50, 2**53, 1000).astype(np.float64).tobytes()
-    chunk_layout, counts = ChunkLayout(len(vector)), rng.integers(1, 1000, (group_count, 3))
-    calculator, shards = ChecksumCalculator(layout, chunk_layout.chunk_size), []
-    store = SimpleNamespace(
-        layout=layout, calculator=calculator, chunk_layout=chunk_layout, run_on_disk=asyncio.to_thread
+    codec, counts, shards = VectorCodec(layout), rng.integers(1, 1000, (group_count, 3)), []
+    chunk_layout, calculator = codec.chunk_layout, codec.calculator
+    store = SimpleNamespace(codec=codec, run_on_disk=asyncio.to_thread)
+    reducer = ShardReducer(
+        mock.Mock(), store, lambda round_number, first, chunks: shards.append(b"".join(chunks))
     )
-    store.add_terms = partial(VectorStore.add_terms, store)
-    reducer = ShardReducer(mock.Mock(), store, lambda round_number, offset, data: shards.append(bytes(data)))
 
     async def sum_group(shard_map, terms, chunks):
         return layout.sum_weighted(0, [(pair, vector) for pair, _ in terms])

@@ -7,7 +7,7 @@ import ml_dtypes
 import numpy as np
 import pytest
 
-from hubfleet.aggregation.eight_bit_codes import dequantize, quantize
+from hubfleet.aggregation.encoding import VectorCodec
 from hubfleet.codec.recomputation import is_correct_model
 from hubfleet.errors import ConfigurationError, InvalidUpdateError
 from hubfleet.model.files import decode_file, encode_weights
@@ -157,19 +157,20 @@ def test_mutated_declaration_is_refused_or_usable(seed):
     assert 0 < refused_count <= 100
 
 
-@pytest.mark.parametrize("batch_bits", [32, 8])
+@pytest.mark.parametrize("is_encoded", [False, True])
 @pytest.mark.parametrize("dtype", [np.float16, ml_dtypes.bfloat16, np.float32, np.float64, np.int32])
 @pytest.mark.parametrize("seed", range(12))
-def test_views_stay_equal_and_follow_the_formula(seed, dtype, batch_bits):
+def test_views_stay_equal_and_follow_the_formula(seed, dtype, is_encoded):
     model, _, draw_delta = draw_model(seed, dtype)
     layout = create_layout(model)
-    size = layout.vector_size
+    codec = VectorCodec(layout)
     for round_number in range(1, 4):
         delta = draw_delta()
         vector = layout.decode_delta_file(encode_weights(delta))
         layout.measure_norms(vector)
-        if batch_bits == 8:
-            vector = dequantize(layout, 0, size, quantize(layout, 0, size, 0, vector))
+        if is_encoded:  # That clears the tied copies.
+            chunks = codec.encode_update((0, 0), 1, vector, {}, None).chunks
+            vector = codec.decode_chunks(codec.chunk_layout.chunks, chunks)
         parent, model = model, bytes(layout.apply_delta(model, vector, round_number))
 
         assert is_correct_model(layout, parent, vector, model, round_number)
@@ -181,9 +182,7 @@ def test_views_stay_equal_and_follow_the_formula(seed, dtype, batch_bits):
             assert view.tobytes() == weights[name].tobytes()
             expected = decode_file(parent)[name].astype("f8") + delta[name]
             spacing = 0 if dtype == np.int32 else float(ml_dtypes.finfo(dtype).eps)
-            np.testing.assert_allclose(
-                view.astype("f8"), expected, 2 * spacing, 0.1 if batch_bits == 8 else 1e-9
-            )
+            np.testing.assert_allclose(view.astype("f8"), expected, 2 * spacing, 1e-9)
 
 
 def create_transposed_model():

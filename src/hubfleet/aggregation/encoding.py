@@ -1,0 +1,138 @@
+"""Converts runs of consecutive chunks between their values and their encoding. No I/O."""
+
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from hubfleet.aggregation.manifest import (
+    ChunkLayout,
+    Manifest,
+    Metrics,
+    compute_encoding_digest,
+    compute_update_digest,
+)
+from hubfleet.codec.checksum import Checksum, ChecksumCalculator
+from hubfleet.codec.chunks import ChunkCodec
+from hubfleet.codec.quantization import Rounding, compute_site_step_ratio
+from hubfleet.codec.recomputation import compute_verified_sum
+from hubfleet.ledger.bitmap import decode_bitmap, has_bit
+from hubfleet.ledger.ledger import Ledger
+from hubfleet.ledger.record import Update, UpdateKey
+from hubfleet.model.layout import Coefficient, Layout
+from hubfleet.runtime.buffers import Buffer
+
+
+class WrongSumError(ArithmeticError):
+    """This peer's sum does not match the checksums of its terms. It is no OSError, since a retry is no remedy."""
+
+
+class EncodedRun(NamedTuple):
+    chunks: list[Buffer]
+    checksum: Checksum | None
+    """Of the decoded chunks, with the variances of this rounding alone. None if the values are unchanged."""
+
+
+class EncodedUpdate(NamedTuple):
+    manifest: Manifest
+    chunks: list[Buffer]
+    block_digests: list[bytes]
+
+
+class VectorCodec:
+    """Immutable; every method is blocking and thread-safe."""
+
+    def __init__(self, layout: Layout) -> None:
+        self.layout = layout
+        self.chunk_layout = ChunkLayout(layout.vector_size)
+        self.calculator = ChecksumCalculator(layout, self.chunk_layout.chunk_size)
+        self.chunk_codec = ChunkCodec(layout, self.chunk_layout.chunk_size)
+
+    def encode_chunks(
+        self, chunks: range, values: Buffer, rounding: Rounding | None, is_update: bool = False
+    ) -> EncodedRun:
+        """Raises RoundingError. An update gets its first checksum, and loses its tied copies."""
+        encoded, checksum, is_measured = [], None, bool(rounding) or is_update
+        cells = np.zeros((self.calculator.cell_count, 2))
+        variances = np.zeros(len(self.chunk_codec.rounded_tensor_names))
+        for index, part in zip(chunks, self.chunk_layout.split_chunks(chunks, values), strict=True):
+            chunk = self.chunk_codec.encode(index, part, rounding, clears_tied_copies=is_update)
+            encoded.append(chunk.data)
+            if is_measured and len(chunk.data):
+                cells += self.calculator.measure_range(index * self.chunk_layout.chunk_size, chunk.values)
+                variances += chunk.variances
+        if is_measured:
+            checksum = Checksum.from_cells(cells, variances=variances)
+        return EncodedRun(encoded, checksum)
+
+    def encode_update(
+        self, key: UpdateKey, sample_count: int, vector: Buffer, metrics: Metrics, step_ratio: float | None
+    ) -> EncodedUpdate:
+        """The id and the norms are those of vector, whatever step_ratio. Raises InvalidUpdateError or RoundingError."""
+        raw_layout, norms = self.chunk_layout, self.layout.measure_norms(vector)
+        digests = raw_layout.compute_digests(raw_layout.blocks, vector)
+        update = Update(*key, sample_count, compute_update_digest(digests, sample_count))
+        rounding = Rounding(step_ratio, update.id.encode()) if step_ratio else None
+        chunks, checksum = self.encode_chunks(raw_layout.chunks, vector, rounding, is_update=True)
+        assert checksum is not None
+        manifest = Manifest.from_update(update, metrics, norms, checksum)
+        chunk_layout = raw_layout.with_sizes([len(chunk) for chunk in chunks])
+        if chunk_layout.chunk_sizes or rounding or self.layout.tied_copies:
+            digests = [
+                digest
+                for index, chunk in enumerate(chunks)
+                for digest in chunk_layout.compute_digests(
+                    chunk_layout.get_blocks(range(index, index + 1)), chunk
+                )
+            ]
+            digest = compute_encoding_digest(digests, chunk_layout.chunk_sizes)
+            manifest = msgspec.structs.replace(
+                manifest, encoding_digests=(digest,), chunk_sizes=chunk_layout.chunk_sizes
+            )
+        return EncodedUpdate(manifest, chunks, digests)
+
+    def decode_chunks(self, chunks: range, encoded: Sequence[Buffer]) -> Buffer:
+        """Return the values of chunks. Raises CorruptChunkError."""
+        parts = [self.chunk_codec.decode(*item) for item in zip(chunks, encoded, strict=True)]
+        return parts[0] if len(parts) == 1 else b"".join(parts)
+
+    def decode_stream(self, chunk_layout: ChunkLayout, chunks: range, data: Buffer) -> Buffer:
+        """Like decode_chunks, for the concatenated chunks of a vector with chunk_layout."""
+        if len(data) == self.chunk_layout.measure_chunks(chunks):
+            return data
+        return self.decode_chunks(chunks, chunk_layout.split_chunks(chunks, data))
+
+    def matches_checksum(self, chunks: range, values: Buffer, checksum: Checksum) -> bool:
+        offset = chunks.start * self.chunk_layout.chunk_size
+        return not self.calculator.find_wrong_offsets(checksum, offset, values)
+
+    def add_terms(
+        self,
+        chunks: range,
+        terms: Iterable[tuple[Coefficient, Buffer]],
+        checksum: Checksum | None,
+        is_single: bool,
+    ) -> Buffer:
+        """Return the sum of terms, which are values of chunks. Raises WrongSumError.
+
+        is_single says that the only term has the coefficient 1.
+        """
+        offset = chunks.start * self.chunk_layout.chunk_size
+        total = next(iter(terms))[1] if is_single else compute_verified_sum(self.layout, offset, terms)
+        if total is None:
+            raise WrongSumError("two computations of its sum differ")
+        if checksum and not self.matches_checksum(chunks, total, checksum):
+            raise WrongSumError("its sum does not match the updates' checksums")
+        return total
+
+
+def choose_site_step_ratio(ledger: Ledger, sample_count: int, update_count: int) -> float:
+    """Return the step ratio with which update_count updates, with sample_count samples in all, leave their site."""
+    roster, history = ledger.roster, ledger.record.size_history
+    capped = decode_bitmap(history.capped_peers)
+    counts = {peer: count for peer, count in enumerate(history.sample_counts) if not has_bit(capped, peer)}
+    site_counts = [sum(counts.get(peer, 0) for peer in peer_ids) for peer_ids in roster.by_site.values()]
+    if known_counts := [count for count in site_counts if count]:
+        return compute_site_step_ratio(sample_count, sum(known_counts) / len(known_counts))
+    return compute_site_step_ratio(update_count, len(roster.members) / len(roster.by_site))
