@@ -249,27 +249,28 @@ class _Draft:
             self._extended_rounds += (round_number + 1,)
         if change.replacement:
             self._replacement_rounds += (round_number,)
-        old, self._settings = self._settings, change.settings or self._settings
-        if (old.keep_rounds, old.keep_every) != (self._settings.keep_rounds, self._settings.keep_every):
-            self._expiries += old.list_expiries(round_number - 1)
+        self._settings = change.settings or self._settings
         self._versions.append(VersionParameters(round_number + 1, id_count, self._settings.max_staleness))
 
     def _apply_controls(self, change: Change, round_number: int) -> None:
         if change.signer and change.signer not in self._signing_keys.values():
             raise ValueError("the signing key is revoked, or was never issued for this fleet")
-        for number in change.pins.values():
-            if number is not None and number >= round_number:
+        old, new = self._settings, change.settings or self._settings
+        expiries = self._expiries + tuple(
+            msgspec.structs.replace(expiry, pinned_rounds=tuple(sorted(set(self._pins.values()))))
+            for expiry in old.list_expiries(round_number - 1)
+        )
+        if (old.keep_rounds, old.keep_every) != (new.keep_rounds, new.keep_every):
+            self._expiries = expiries
+        for number in (item for item in change.pins.values() if item is not None):
+            if number >= round_number:
                 raise ValueError(f"round {number} is not committed: the latest is {round_number - 1}")
-            if number is not None and self._is_pruned(number, round_number - 1):
+            if number < self._pruned_round_count or is_expired(number, expiries, self._pins):
                 raise ValueError(f"round {number} was pruned")
         self._pins = merge_pins(self._pins, change.pins)
         self._config = self._config if change.config is None else change.config
         self._is_paused = self._is_paused if change.is_paused is None else change.is_paused
         self._signing_keys = self._signing_keys if change.signing_keys is None else change.signing_keys
-
-    def _is_pruned(self, round_number: int, latest_round: int) -> bool:
-        expiries = self._expiries + self._settings.list_expiries(latest_round)
-        return round_number < self._pruned_round_count or is_expired(round_number, expiries, self._pins)
 
     def _check_enrolled(self, peer_id: int) -> None:
         if peer_id not in self._members:

@@ -80,11 +80,12 @@ class Expiry(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     stop_round: int
     keep_every: int
+    pinned_rounds: tuple[int, ...] = ()
+    """Those that were pinned when other settings replaced this expiry's."""
 
     def includes(self, round_number: int) -> bool:
-        return round_number < self.stop_round and not (
-            self.keep_every and round_number % self.keep_every == 0
-        )
+        is_multiple = self.keep_every and round_number % self.keep_every == 0
+        return round_number < self.stop_round and not is_multiple and round_number not in self.pinned_rounds
 
 
 class Settings(msgspec.Struct, frozen=True):

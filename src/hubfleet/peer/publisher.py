@@ -35,7 +35,6 @@ class ModelPublisher:
         self._server = components.disseminator.server
         self._get_commit = get_commit
         self._changed = changed
-        self._saved_pin: int | None = None
 
     @property
     def pinned_round(self) -> int | None:
@@ -52,15 +51,16 @@ class ModelPublisher:
 
     async def run(self) -> None:
         context, handled, has_failed = self._context, None, False
+        saved_pin = self.pinned_round
         while True:
             if (inputs := self._get_inputs()) is None or inputs == handled:
                 await self._changed.wait()
                 continue
             commit, pinned_round = inputs
             try:
-                if pinned_round != self._saved_pin:  # Otherwise a restart could undo the pin.
+                if pinned_round != saved_pin:  # Otherwise a restart could undo the pin.
                     await self._components.state.save()
-                    self._saved_pin = pinned_round
+                    saved_pin = pinned_round
                     continue
                 await (
                     self._publish_latest(commit) if pinned_round is None else self._publish_pin(pinned_round)
