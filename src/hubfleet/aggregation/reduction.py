@@ -59,7 +59,8 @@ class ReduceShard(Message, frozen=True):
     groups: Annotated[tuple[tuple[ShardMap, Terms], ...], msgspec.Meta(min_length=1)]
     checksum: Checksum
     """Of the whole delta."""
-    round_inputs: RoundInputs
+    round_inputs: RoundInputs | None
+    """Only the first hubs keep them for a successor, since they grow with the fleet."""
     step_ratio: Annotated[float, msgspec.Meta(gt=0)] | None = None
     """None in the exact precision."""
 
@@ -147,7 +148,8 @@ class ShardReducer:
         if self._job is None or self._job[0] != request:
             if self._job:
                 self._job[1].cancel()
-            self._requests[request.round_inputs.plan_id] = request
+            if request.round_inputs:
+                self._requests[request.round_inputs.plan_id] = request
             self._job = request, self._context.tasks.spawn(self._reduce_shard(request, shard))
         await asyncio.wait([task := self._job[1]])
         if task.cancelled():

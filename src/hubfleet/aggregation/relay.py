@@ -10,7 +10,7 @@ coordinator finds one inside a batch, its plan names the peer, and the same conf
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import TypeAlias
 
@@ -29,6 +29,7 @@ from hubfleet.codec.quantization import UPDATE_STEP_RATIO
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.record import UpdateKey
+from hubfleet.overlay.hub_groups import list_upload_hubs
 from hubfleet.overlay.plan import CurrentPlan
 from hubfleet.runtime.tasks import Signal, get_time
 
@@ -184,13 +185,17 @@ class Relay:
     def _is_root(self, group: Group) -> bool:
         return not group[1] or not self._routes.get_tree(group[0]).list_upstream(self._routes.get_skipped())
 
+    def prepare_upload(self, hubs: Sequence[int]) -> None:
+        context, size = self._context, self._transfers.chunk_layout.vector_size
+        context.messenger.prepare_calls(list_upload_hubs(context.roster, context.member.site, hubs, size))
+
     async def _start_batch(self, group: Group) -> None:
         def has_arrived(key: UpdateKey) -> bool:
             return key in self._admitted or key in self._taken
 
         is_root = self._is_root(group)
         if is_root and (plan := self._current_plan.plan):
-            self._context.messenger.prepare_calls(plan.hubs)
+            self.prepare_upload(plan.hubs)
         if group[1]:
             with self._progress.count_as_progress(group[0]):
                 await self._batch_barrier.wait_for_senders(

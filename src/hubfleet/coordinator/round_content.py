@@ -16,6 +16,8 @@ from hubfleet.ledger.record import ModelManifest
 from hubfleet.overlay.plan import CandidateDelta, split_into_shards
 from hubfleet.runtime.buffers import compute_message_digest
 
+INPUT_REPLICA_COUNT = 8
+
 
 class RoundContent:
     def __init__(
@@ -58,8 +60,9 @@ class RoundContent:
     def build_request(self, hub: int) -> ReduceShard:
         assert self._checksum is not None
         groups, shard = tuple((item, tuple(terms)) for item, terms in self._groups.items()), self.shards[hub]
+        round_inputs = self.round_inputs if hub in [*self.shards][:INPUT_REPLICA_COUNT] else None
         return ReduceShard(
-            self._round, shard.start, len(shard), groups, self._checksum, self.round_inputs, self._step_ratio
+            self._round, shard.start, len(shard), groups, self._checksum, round_inputs, self._step_ratio
         )
 
     def add_shard(self, hub: int, shard: Shard) -> bool:

@@ -13,10 +13,24 @@ from hubfleet.ledger.roster import PeerId
 from hubfleet.runtime.tasks import Signal, get_time
 
 PHASE_ONE_HEARTBEATS = 0.5  # The longest that the syncs of updates give way to the promises of a new round.
+MIN_LARGE_HUB_COUNT = 16  # The default for 2,400 peers. One hub less then costs at most 6% of the links.
+
+
+def is_large_plan(hubs: Sequence[int]) -> bool:
+    return len(hubs) >= MIN_LARGE_HUB_COUNT
+
+
+def list_shard_hubs(hubs: Sequence[int]) -> Sequence[int]:
+    """In a large plan, the round's first coordinator, or its replacement at index 0, holds no chunks."""
+    return hubs[1:] if is_large_plan(hubs) else hubs
 
 
 def split_into_shards(chunk_count: int, hubs: Sequence[int]) -> dict[int, range]:
-    """Return the chunks that each hub owns. A hub that gets none is left out."""
+    """Return the chunks that each of a round's hubs owns. A hub that gets none is left out."""
+    return split_chunks(chunk_count, list_shard_hubs(hubs))
+
+
+def split_chunks(chunk_count: int, hubs: Sequence[int]) -> dict[int, range]:
     bounds = (index * chunk_count // len(hubs) for index in range(len(hubs) + 1))
     return {hub: range(*pair) for hub, pair in zip(hubs, pairwise(bounds), strict=True) if pair[0] < pair[1]}
 
