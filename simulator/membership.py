@@ -1,9 +1,11 @@
 """The rosters of a run, derived from the operator's changes and not from the code under test."""
 
-from dataclasses import dataclass
+import dataclasses
+from dataclasses import dataclass, field
 from functools import cached_property
 
-from hubfleet.ledger.roster import Settings
+from hubfleet.ledger.change import Change
+from hubfleet.ledger.roster import ALL_SITES, Settings
 from simulator.host import Host
 
 
@@ -18,6 +20,21 @@ class RosterVersion:
     """The names of the peers whose unsettled updates the operator accepted to lose through this change."""
     lost_copies: frozenset[tuple[Host, str]] = frozenset()
     """The host and the path of each file that a fault had removed when the change was signed."""
+    pins: dict[str, int] = field(default_factory=dict)
+    config: dict[str, dict] = field(default_factory=dict)
+    is_paused: bool = False
+
+    def inherit_controls(self, previous: "RosterVersion", change: Change) -> "RosterVersion":
+        pins = {} if ALL_SITES in change.pins else previous.pins
+        return dataclasses.replace(
+            self,
+            pins={site: number for site, number in (pins | change.pins).items() if number is not None},
+            config=previous.config if change.config is None else change.config,
+            is_paused=previous.is_paused if change.is_paused is None else change.is_paused,
+        )
+
+    def find_pin(self, site: str) -> int | None:
+        return self.pins.get(site, self.pins.get(ALL_SITES))
 
     @cached_property
     def names(self) -> frozenset[str]:
@@ -41,6 +58,18 @@ class Membership:
 
     def is_pruned(self, round_number: int) -> bool:
         return round_number < self.versions[-1].pruned_round_count
+
+    def is_expired(self, round_number: int, latest_round: int) -> bool:
+        """Return whether keep_rounds has excluded round_number in any ledger up to latest_round."""
+        stop_rounds = [version.first_round - 1 for version in self.versions[1:]] + [latest_round + 1]
+        return any(
+            version.first_round - 1 <= latest_round
+            and round_number + keep_rounds < min(stop_round, latest_round + 1)
+            and not (version.settings.keep_every and round_number % version.settings.keep_every == 0)
+            and round_number not in version.pins.values()
+            for version, stop_round in zip(self.versions, stop_rounds, strict=True)
+            if (keep_rounds := version.settings.keep_rounds)
+        )
 
     def list_possible_versions(self) -> list[RosterVersion]:
         """Return the latest version, and those that may replace it."""

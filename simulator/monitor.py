@@ -7,6 +7,7 @@ from hubfleet.views import RoundView
 from simulator import store
 from simulator.checkers.base import Checker
 from simulator.checkers.blame import BlameChecker
+from simulator.checkers.controls import ControlChecker
 from simulator.checkers.fencing import FencingChecker
 from simulator.checkers.p1_agreement import AgreementChecker
 from simulator.checkers.p2_durability import DurabilityChecker
@@ -33,6 +34,7 @@ class Monitor:
             FencingChecker(fleet),
             RemovalChecker(fleet, self.exactly_once),
             StablePathChecker(fleet),
+            ControlChecker(fleet),
             BlameChecker(fleet),
         ]
         self._fleet = fleet
@@ -90,6 +92,8 @@ class Monitor:
             history.reports[status.round] = RoundReport(self._fleet.now, host.name, status.model_hash or "")
             history.latest_round = max(history.latest_round, status.round)
             self._fleet.record_event(host.name, f"is the first to report round {status.round}")
+            if self._fleet.settings.keep_rounds:  # The model may expire before a view arrives.
+                self._copy_model(status.round, status.model_hash or "")
             for checker in self.checkers:
                 checker.check_new_round(status.round)
         for checker in self.checkers:

@@ -86,12 +86,12 @@ class Operator:
         settings: Settings | None = None,
         renewed: Iterable[Host] = (),
         pruned_round_count: int | None = None,
-        **accepted_loss: tuple[object, ...],
+        sign: Callable[[str, bytes], bytes] = sign_as_admin,
+        **fields: object,
     ) -> SignedChange:
         """Sign a change of the latest roster, which via must have, and provision the added hosts.
 
-        The change revokes all keys of renewed but their current ones. accepted_loss has the fields
-        abandoned_rounds and abandoned_update_owners of Change.
+        The change revokes all keys of renewed but their current ones. fields are further fields of Change.
         """
         fleet, ledger = self._fleet, via.ledger
         assert ledger.roster.version == len(fleet.membership.versions) - 1
@@ -100,13 +100,13 @@ class Operator:
         signed = sign_change(
             ledger.roster,
             ledger.round,
-            sign_as_admin,
+            sign,
             members=(*updated, *joining),
             removed=tuple(host.id for host in removed),
             settings=settings,
             key_generations={host.id: host.keyring.key_generation for host in renewed},
             pruned_round_count=pruned_round_count,
-            **accepted_loss,
+            **fields,
         )
         checkpoint = msgspec.structs.replace(ledger.to_checkpoint(), joining=joining)
         genesis: Genesis = msgspec.structs.replace(fleet.genesis, checkpoint=checkpoint)
@@ -129,7 +129,7 @@ class Operator:
         fleet.record_event(
             "operator",
             f"signs: add {added}, remove {removed}, {change.settings}, "
-            f"key generations {change.key_generations}, prune below {pruned_round_count}, {accepted_loss}",
+            f"key generations {change.key_generations}, prune below {pruned_round_count}, {fields}",
         )
         return signed
 
@@ -218,7 +218,10 @@ class Operator:
                 self._rounds[data] = entry.round
                 if data in self._models:
                     fleet.history.replacements[entry.round] = self._models[data]
-                self._install(dataclasses.replace(membership.pending[data], first_round=entry.round + 1))
+                version = membership.pending[data].inherit_controls(
+                    membership.versions[-1], entry.signed.decode()
+                )
+                self._install(dataclasses.replace(version, first_round=entry.round + 1))
                 for member in entry.signed.decode().members:
                     fleet.all_hosts[member.id].move(member)
                 for request in self.requests:

@@ -21,7 +21,14 @@ from simulator.faults.bootstrap import (
 )
 from simulator.faults.changes import ChangeFaults
 from simulator.faults.context import FaultContext
-from simulator.faults.injector import FAULT_WEIGHTS, FaultInjector, get_change_weights, get_copy_weights
+from simulator.faults.controls import ControlFaults
+from simulator.faults.injector import (
+    FAULT_WEIGHTS,
+    FaultInjector,
+    get_change_weights,
+    get_control_weights,
+    get_copy_weights,
+)
 from simulator.faults.links import drop_large_frames
 from simulator.faults.replacements import ReplacementFaults
 from simulator.faults.restores import erase_majority
@@ -55,6 +62,8 @@ FIRST_CLOCK_FAULT_SEED = 800_000_000
 """Lower seeds lack wrong wall clocks, and the faults that depend on them."""
 FIRST_REPLACEMENT_FAULT_SEED = 1_000_000_000
 """Lower seeds lack `hubfleet model set`."""
+FIRST_CONTROL_FAULT_SEED = 1_100_000_000
+"""Lower seeds lack pins, config, pauses, the retention settings and signing keys."""
 
 
 @dataclass(frozen=True)
@@ -144,6 +153,10 @@ def run_seed(
             faults = ReplacementFaults(simulation.operator)
             weights = {faults.roll_back_model: 1.0, faults.set_model_file: 1.0}
             injectors.append(FaultInjector(FaultContext(simulation, "replacements"), weights, fault_names))
+        if fault_names or seed >= FIRST_CONTROL_FAULT_SEED:
+            control_context = FaultContext(simulation, "controls")
+            weights = get_control_weights(ControlFaults(control_context, simulation.operator, retention))
+            injectors.append(FaultInjector(control_context, weights, fault_names))
         if has_absence:
             injectors.append(FaultInjector(FaultContext(simulation, "absence"), {}))
             injectors[-1].start_once(leave_with_updates, 1.0, 5 * context.round_time)

@@ -185,9 +185,12 @@ class Simulation(Fleet):
         exactly_once.check_outcomes()
 
         async def fetch_round(peer: Peer, round_number: int) -> tuple[RoundView, Buffer]:
+            view = None
             try:
-                result = await peer.get_round(round_number), await peer.get_model(round_number)
+                result = (view := await peer.get_round(round_number)), await peer.get_model(round_number)
             except PrunedError:
+                if view and self.membership.is_expired(round_number, peer.components.context.ledger.round):
+                    return view, self.history.models[round_number]
                 if self.membership.is_pruned(round_number):
                     return self.history.views[round_number], self.history.models[round_number]
                 raise

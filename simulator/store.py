@@ -1,7 +1,9 @@
 """Reads a peer's store from outside. The only module that knows the names and formats of its files."""
 
 import hashlib
+import json
 import re
+from contextlib import suppress
 from functools import lru_cache
 
 from simulator.filesystem import FileSystem
@@ -10,6 +12,7 @@ from simulator.inode import Inode
 STATE_PATH = "state"
 CHANGES_PATH = "changes"
 STABLE_PATH = "model.safetensors"
+DESCRIPTION_PATH = "model.json"
 VECTOR_PREFIXES = ("scratch/", "updates/")
 """No vote and no report depends on these files."""
 PREFIXES = (*VECTOR_PREFIXES, "rounds/", "archive/", STATE_PATH, CHANGES_PATH, STABLE_PATH)
@@ -68,6 +71,14 @@ def count_ledger_bytes(files: FileSystem, pruned_round_count: int) -> int:
     paths = [path for number in range(pruned_round_count) for path in get_record_paths(number)]
     inodes = map(files.find_inode, [*paths, CHANGES_PATH, CHANGES_PATH])
     return sum(len(inode.data) for inode in inodes if inode)
+
+
+def read_description(files: FileSystem) -> tuple[int, str] | None:
+    """Return the round and the model hash that describe the stable path."""
+    with suppress(AttributeError, ValueError, KeyError):
+        description = json.loads(bytes(files.find_inode(DESCRIPTION_PATH).data))
+        return description["round"], description["model_hash"]
+    return None
 
 
 def list_archive_paths(files: FileSystem) -> list[str]:

@@ -67,6 +67,14 @@ class DurabilityChecker(Checker):
                     host for host in self.fleet.hosts if any(map(host.disk.files.find_inode, paths))
                 ]:
                     conditions.append(f"P2: the pruned round {round_number} still has files on {hosts}")
+            elif self._is_expired(round_number):
+                if replicas:
+                    conditions.append(f"P2: the expired round {round_number} still has models on {replicas}")
+                count = sum(any(map(host.disk.files.find_inode, record_paths)) for host in self.fleet.hosts)
+                if round_number > 0 and count < min(ARCHIVE_COPY_COUNT, len(self.fleet.hosts)):
+                    conditions.append(
+                        f"P2: the record of the expired round {round_number} has {count} copies"
+                    )
             elif round_number > 0 and len(replicas) < min(ARCHIVE_COPY_COUNT, len(self.fleet.hosts)):
                 conditions.append(f"P2: round {round_number} is stored only on {replicas} (rule S9)")
         return conditions or self._list_symbol_conditions()
@@ -77,7 +85,7 @@ class DurabilityChecker(Checker):
         host_counts = [store.count_symbols(host.disk.files) for host in fleet.hosts]
         for number in range(self.history.latest_round + 1 - RECENT_ROUND_COUNT):
             counts = sorted(item.get(number, 0) for item in host_counts)
-            if fleet.membership.is_pruned(number):
+            if fleet.membership.is_pruned(number) or self._is_expired(number):
                 if any(counts):
                     conditions.append(f"P2: the pruned round {number} still has symbols")
             elif (
@@ -88,6 +96,9 @@ class DurabilityChecker(Checker):
                     f"P2: round {number} has the symbol counts {counts}, too few for a minority's loss"
                 )
         return conditions
+
+    def _is_expired(self, round_number: int) -> bool:
+        return self.fleet.membership.is_expired(round_number, self.history.latest_round)
 
     def _is_record_kept(self, round_number: int) -> bool:
         """Return whether round_number was inside the staleness window of the round that committed the latest prune."""
@@ -103,6 +114,14 @@ class DurabilityChecker(Checker):
         membership = self.fleet.membership
         versions = membership.list_possible_versions() if host.has_lacked_space else membership.versions
         released_count = max(version.pruned_round_count for version in versions)
+        is_round_file = store.is_symbol_path(path) or store.parse_model_path(path)
+        if (
+            is_round_file
+            and host.is_running
+            and membership.is_expired(store.parse_round(path), host.ledger.round)
+        ):
+            self._released_rounds.add(store.parse_round(path))
+            return
         if store.is_symbol_path(path):
             if (number := store.parse_round(path)) >= released_count and not self._has_symbols(host, number):
                 self.report_violation(f"{host} removes {path} without a prune or a replacement")

@@ -136,6 +136,8 @@ class ExactlyOnceChecker(Checker):
         previous = self.history.reports.get(round_number - 1)
         if previous is None or self.fleet.last_fault_time >= previous.time:
             return
+        if self.fleet.membership.get_version(round_number).is_paused:
+            return
         for acknowledgement in self._unsettled.values():
             is_reachable = any(
                 self.fleet.connectivity.connected_since[host.id] < previous.time

@@ -1,4 +1,4 @@
-"""P1 and P4 for the inference program: a peer publishes only committed models, and never an older one."""
+"""P1 and P4 for the inference program: a peer publishes only committed models, and an older one only if pinned."""
 
 from simulator import store
 from simulator.checkers.base import Checker
@@ -26,12 +26,15 @@ class StablePathChecker(Checker):
             rounds_by_hash.setdefault(store.hash_model(model), []).append(round_number)
         publications, self._unchecked = self._unchecked, []
         waiting_hosts = set()
+        pinned_rounds = {
+            number for version in self.fleet.membership.versions for number in version.pins.values()
+        }
         for host, model_hash, rollback_count in publications:
             rounds, published_round = rounds_by_hash.get(model_hash), host.published_round
             if rounds is None or host in waiting_hosts:
                 waiting_hosts.add(host)
                 self._unchecked.append((host, model_hash, rollback_count))
-            elif rollback_count < host.rollback_count:
+            elif rollback_count < host.rollback_count or not pinned_rounds.isdisjoint(rounds):
                 continue
             elif max(rounds) < published_round:
                 self.report_violation(f"{host} publishes round {max(rounds)} after round {published_round}")
@@ -46,6 +49,8 @@ class StablePathChecker(Checker):
         ]
         for host in self.fleet.hosts:
             inode = host.disk.files.find_inode(store.STABLE_PATH)
+            if self.fleet.membership.versions[-1].find_pin(host.site) is not None:
+                continue  # ControlChecker covers it.
             if inode is None or store.hash_model(inode.data) != host.get_status().model_hash:
                 conditions.append(f"{self.name}: {host} has not published the round that it reports")
         return conditions

@@ -7,6 +7,7 @@ from simulator.faults import bootstrap, disks, failed_disks, hardware, links, pr
 from simulator.faults.absences import leave_with_updates
 from simulator.faults.changes import ChangeFaults
 from simulator.faults.context import Fault, FaultContext, Steps
+from simulator.faults.controls import ControlFaults
 from simulator.faults.recoveries import RECOVERY_FAULT_NAMES
 from simulator.faults.replacements import ReplacementFaults
 from simulator.faults.retention import RetentionFaults
@@ -63,6 +64,17 @@ def get_change_weights(
     } | (maintenance if has_maintenance else {})
 
 
+def get_control_weights(faults: ControlFaults) -> dict[Fault, float]:
+    return {
+        faults.pin_round: 4,
+        faults.unpin_round: 1,
+        faults.set_config: 1,
+        faults.pause_fleet: 1,
+        faults.change_retention: 2,
+        faults.toggle_signing_key: 1,
+    }
+
+
 def get_copy_weights(faults: ChangeFaults | None) -> dict[Fault, float]:
     """Return the faults that are aimed at the last copies of rounds and updates."""
     weights: dict[Fault, float] = {failed_disks.fail_disks: 2, failed_disks.fail_disk_of_isolated_replica: 2}
@@ -94,7 +106,12 @@ def list_fault_names() -> list[str]:
         names
         + [
             name
-            for name in (*vars(ChangeFaults), *vars(RetentionFaults), *vars(ReplacementFaults))
+            for name in (
+                *vars(ChangeFaults),
+                *vars(RetentionFaults),
+                *vars(ReplacementFaults),
+                *vars(ControlFaults),
+            )
             if not name.startswith("_")
         ]
     )

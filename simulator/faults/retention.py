@@ -4,6 +4,7 @@ import itertools
 from unittest import mock
 
 from hubfleet.archive import space as archive_space
+from hubfleet.ledger.roster import ALL_SITES
 from simulator import store
 from simulator.faults.changes import disturb_change
 from simulator.faults.context import FaultContext, Steps
@@ -26,15 +27,15 @@ class RetentionFaults:
         self._rng = context.fleet.create_rng("retention")
         self._operator = operator
         self._interval = REACTION_HEARTBEATS * context.heartbeat
-        self._released_count = self._hub_bytes = 0
+        self.released_count = self._hub_bytes = 0
         self._is_watching = False
         self._capacities: dict[Host, int] = {}
 
     def prune_rounds(self, context: FaultContext) -> Steps:
         """Prune up to any round, also inside the staleness window."""
         limit = self._get_prune_limit()
-        self._released_count = max(
-            self._released_count, context.rng.choice((limit, context.rng.randint(0, limit)))
+        self.released_count = max(
+            self.released_count, context.rng.choice((limit, context.rng.randint(0, limit)))
         )
         self._start_watching()
         yield from disturb_change(context)
@@ -94,19 +95,23 @@ class RetentionFaults:
                 )
         hosts = self._operator.list_current_hosts()
         if any(host.disk.max_bytes is not None and host.get_status().is_disk_full for host in hosts):
-            self._released_count = max(
-                self._released_count, self._get_prune_limit() - self._rng.randint(0, 1)
-            )
+            self.released_count = max(self.released_count, self._get_prune_limit() - self._rng.randint(0, 1))
         is_restoring = bool(
             fleet.history.destroyed_rounds
         )  # A prune keeps some records, but not their symbols.
-        if (
-            self._released_count > pruned_count
+        if any(number < self.released_count for number in fleet.membership.versions[-1].pins.values()):
+            if hosts:  # The prune would be refused.
+                via = self._rng.choice(hosts)
+                self._operator.submit(
+                    via, self._operator.sign_change(via, pins={ALL_SITES: None}), outlasts_heal=True
+                )
+        elif (
+            self.released_count > pruned_count
             and not is_restoring
-            and (hosts := [host for host in hosts if host.ledger.round >= self._released_count])
+            and (hosts := [host for host in hosts if host.ledger.round >= self.released_count])
         ):
             via = self._rng.choice(hosts)
-            signed = self._operator.sign_change(via, pruned_round_count=self._released_count)
+            signed = self._operator.sign_change(via, pruned_round_count=self.released_count)
             self._operator.submit(via, signed, outlasts_heal=True)
         fleet.scheduler.call_later(self._interval * self._rng.uniform(0.5, 1.5), self._watch_disks)
 

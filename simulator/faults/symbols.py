@@ -54,6 +54,8 @@ def destroy_replicas(context: FaultContext) -> Steps:
     if len(fleet.hosts) < MIN_SYMBOL_FLEET_SIZE:
         return
     yield from wait_until(context, lambda: _list_destructible_replicas(fleet))
+    if any(version.settings.keep_rounds for version in fleet.membership.list_possible_versions()):
+        return  # The round could expire before its restoration, and no symbols would restore its record.
     if fleet.history.destroyed_rounds or not (groups := _list_destructible_replicas(fleet)):
         return
     replicas = rng.choice(groups)
