@@ -91,7 +91,6 @@ def describe_fleet(fleet):
         ("update north-2", "give a value to change"),
         ("update --uplink-mbit 5", "needs NAME or --site"),
         ("update --site north --uplink-mbit -5", "column uplink_mbit"),
-        ("update --site north --batch-bits 16", "is not 8 or 32"),
         ("update --collect-timeout 0", "--collect-timeout must be finite and greater than 0"),
         ("update --round-period nan", "--round-period must be finite"),
         ("update --heartbeat-interval 30", "contradicts catching up"),

@@ -14,7 +14,7 @@ import numpy as np
 import pytest
 
 from hubfleet.errors import InvalidUpdateError
-from hubfleet.ledger.roster import Settings
+from hubfleet.ledger.roster import Precision, Settings
 from hubfleet.model.files import decode_file, encode_weights
 from hubfleet.model.kinds import TensorKinds
 from hubfleet.model.ties import View
@@ -25,11 +25,6 @@ from tests.cluster.workload import NO_COLLECT_TIMEOUT, TIMEOUT_SECONDS, Tensors,
 
 SITES = (Site("a", 2), Site("b", 2), Site("c", 1))
 SAMPLE_COUNT = 10
-
-
-class EightBitFleet(Fleet):
-    def _build_row(self, site: Site, name: str) -> dict[str, object]:
-        return super()._build_row(site, name) | {"batch_bits": 8}
 
 
 class RoundDriver:
@@ -70,15 +65,16 @@ def start_fleet(tmp_path: Path) -> Iterator[Callable[..., RoundDriver]]:
 
         def start(
             weights: Tensors,
-            batch_bits: int = 32,
+            precision: Precision = Precision.EXACT,
             collect_timeout: float = NO_COLLECT_TIMEOUT,
             is_upgraded: bool = False,
             kinds: TensorKinds | None = None,
         ) -> RoundDriver:
             network = stack.enter_context(closing(LoopbackNetwork(SITES)))
-            settings = Settings(round_period=0.0, collect_timeout=collect_timeout, heartbeat_interval=0.4)
-            fleet_type = EightBitFleet if batch_bits == 8 else Fleet
-            fleet = fleet_type(
+            settings = Settings(
+                round_period=0.0, collect_timeout=collect_timeout, heartbeat_interval=0.4, precision=precision
+            )
+            fleet = Fleet(
                 tmp_path, SITES, network, encode_weights(weights, kinds and kinds.encode_metadata()), settings
             )
             stack.enter_context(closing(fleet))
@@ -182,12 +178,16 @@ def test_sixteen_bit_tensors_accumulate_small_updates(start_fleet):
         assert values.tobytes() == result[f"{prefix}.tied.weight"].tobytes()
 
 
-def test_eight_bit_batches_keep_tied_tensors_equal_and_variances_positive(start_fleet):
+def test_compact_precision_keeps_tied_tensors_equal_and_variances_positive(start_fleet):
     """The copies are in different hubs' slices, and every hub is in the site of some batch."""
     rng = np.random.default_rng(0)
     shapes = {"a.weight": (37, 301), "b.bias": (77,), "c.running_var": (50,), "d.weight": (37, 301)}
     weights = {name: np.ones(shape, np.float32) for name, shape in shapes.items()}
-    driver = start_fleet(weights, batch_bits=8)
+    driver = start_fleet(
+        weights,
+        Precision.COMPACT,
+        kinds=TensorKinds(("c.running_var",), ((View("a.weight"), View("d.weight")),)),
+    )
     for _ in range(4):
         delta = {name: rng.standard_normal(shape, np.float32) for name, shape in shapes.items()}
         delta["d.weight"], delta["c.running_var"] = delta["a.weight"], -0.9 * weights["c.running_var"]
@@ -195,11 +195,8 @@ def test_eight_bit_batches_keep_tied_tensors_equal_and_variances_positive(start_
         weights = driver.commit_fresh_round(delta)
 
         np.testing.assert_array_equal(weights["a.weight"], weights["d.weight"])
-        assert (
-            1e-4
-            < np.abs(weights["a.weight"] - expected["a.weight"]).max()
-            < np.abs(delta["a.weight"]).max() / 250
-        )
+        assert 0.1 < np.std(weights["a.weight"] - expected["a.weight"]) < 0.5
+        np.testing.assert_allclose(weights["b.bias"], expected["b.bias"], atol=1e-6)
         np.testing.assert_allclose(weights["c.running_var"], expected["c.running_var"], rtol=1e-5)
 
 
@@ -214,18 +211,21 @@ def test_late_update_leaves_a_pruning_mask_at_zero(start_fleet):
     np.testing.assert_array_equal(weights["fc.weight_mask"], 1 - np.eye(2, 3))
 
 
-@pytest.mark.parametrize(("dtype", "batch_bits"), [(np.float16, 32), (np.float32, 8)])
-def test_declared_transposed_view_stays_equal(start_fleet, dtype, batch_bits):
+@pytest.mark.parametrize(
+    ("dtype", "precision", "tolerance"),
+    [(np.float16, Precision.EXACT, 2**-10), (np.float32, Precision.COMPACT, 0.02)],
+)
+def test_declared_transposed_view_stays_equal(start_fleet, dtype, precision, tolerance):
     rng, ones = np.random.default_rng(0), np.ones((37, 301), dtype)
     kinds = TensorKinds(ties=((View("encoder"), View("decoder", strides=(1, 301))),))
-    driver = start_fleet(weights := {"encoder": ones, "decoder": ones.T}, batch_bits, kinds=kinds)
+    driver = start_fleet(weights := {"encoder": ones, "decoder": ones.T}, precision, kinds=kinds)
     for _ in range(3):
         change = 0.01 * rng.standard_normal(ones.shape, np.float32)
         expected = weights["encoder"] + change
         weights = driver.commit_fresh_round({"encoder": change, "decoder": change.T})
 
         np.testing.assert_array_equal(weights["encoder"], weights["decoder"].T)
-        np.testing.assert_allclose(weights["encoder"], expected, rtol=0, atol=2**-10)
+        np.testing.assert_allclose(weights["encoder"], expected, rtol=0, atol=tolerance)
     with pytest.raises(InvalidUpdateError, match="'decoder' is tied to 'encoder'"):
         driver.commit_fresh_round({"encoder": change, "decoder": -change.T})
 

@@ -112,37 +112,10 @@ def test_corrupted_inventory_is_refused_or_keeps_every_row(tmp_path, offset, ins
         assert len(rows) == 4
 
 
-def read_batch_bits(tmp_path, cells, heading="batch_bits"):
-    """The first two rows share a site."""
-    lines = [
-        f"p{index};{site};h:{index + 1};{cell}"
-        for index, (site, cell) in enumerate(zip("aab", cells, strict=True))
-    ]
-    return [
-        row.batch_bits for row in read_text(tmp_path, "\n".join([f"name;site;address;{heading}", *lines]))
-    ]
-
-
-def test_batch_bits_is_optional_in_each_row(tmp_path):
-    assert read_batch_bits(tmp_path, ["8", "", "32"]) == [8, None, 32]
-    assert read_batch_bits(tmp_path, ["8.0", "8,00", ""], "Batch (bits)") == [8, 8, None]
-
-
-@pytest.mark.parametrize("cell", ["0", "16", "-8", "8.5", "8,000", "8 bit", "yes"])
-def test_invalid_batch_bits_names_the_row(tmp_path, cell):
-    with pytest.raises(ConfigurationError, match=f"row 3, column batch_bits: '{cell}' is not 8 or 32"):
-        read_batch_bits(tmp_path, ["", cell, ""])
-
-
-def test_batch_bits_must_agree_within_a_site(tmp_path):
-    with pytest.raises(ConfigurationError, match="row 3, column batch_bits: 32 conflicts with 8 in row 2"):
-        read_batch_bits(tmp_path, ["8", "32", ""])
-
-
-def test_misspelled_batch_bits_is_refused_and_an_unrelated_column_is_ignored(tmp_path):
-    with pytest.raises(ConfigurationError, match="rename it to batch_bits"):
-        read_batch_bits(tmp_path, ["8", "", ""], "batch_bit")
-    assert read_batch_bits(tmp_path, ["8", "64", ""], "batch_size") == [None] * 3
+def test_batch_bits_column_of_an_earlier_release_is_ignored(tmp_path):
+    lines = [f"p{index};a;h:{index + 1}" for index in range(3)]
+    expected = read_text(tmp_path, "\n".join(["name;site;address", *lines]))
+    assert read_text(tmp_path, "name;site;address;batch_bits\n" + ";8\n".join(lines)) == expected
 
 
 @pytest.mark.parametrize("address", ["10.0.0.3:7400", '"10.0.0.3:7400"', "10.0.0.3:74O0"])

@@ -22,6 +22,7 @@ from hubfleet.provisioning.fleet import STAGING_NAME, build_roster, create_fleet
 from hubfleet.provisioning.inventory import InventoryRow
 from hubfleet.provisioning.link_bound import compute_link_bound, find_slow_sites
 from hubfleet.provisioning.peer_directory import PeerDirectory
+from hubfleet.provisioning.roster_edit import RosterEdit
 
 MODEL = safetensors.numpy.save({"weight": np.zeros(250_000, np.float32)})
 ROWS = [
@@ -184,20 +185,10 @@ def test_slow_sites_are_classified():
     ] == [("s3", True, True), ("s1", True, False), ("s2", False, True)]
 
 
-def test_batch_bits_of_one_row_applies_to_its_site(tmp_path):
-    rows = [ROWS[0], dataclasses.replace(ROWS[1], batch_bits=8), ROWS[2]]
-    create_fleet(rows, MODEL, Settings(), tmp_path / "fleet")
-    roster = PeerDirectory(tmp_path / "fleet/peers/c").read_genesis().roster
-    assert [member.batch_bits for member in roster.members] == [8, 8, 32]
-    with pytest.raises(ConfigurationError, match="row 3, column batch_bits: 16 is not 8 or 32"):
-        build_roster([*ROWS[:2], dataclasses.replace(ROWS[2], batch_bits=16)], Settings())
-
-
-@pytest.mark.parametrize(("batch_bits", "upload_seconds", "slow_site_count"), [(32, 320, 1), (8, 80, 0)])
-def test_batch_bits_scales_the_upload_time(batch_bits, upload_seconds, slow_site_count):
-    roster = build_site_roster([(2, 64, None, batch_bits), (640, 640), (640, 640)])
-    assert compute_link_bound(roster, 80 * 10**6) == pytest.approx(upload_seconds + 10)
-    assert len(find_slow_sites(roster, 80 * 10**6)) == slow_site_count
+def test_roster_edit_leaves_a_member_with_8_bit_batches_unchanged():
+    roster = build_roster(ROWS, Settings())
+    members = tuple(msgspec.structs.replace(member, batch_bits=8) for member in roster.members)
+    assert RosterEdit(Roster(members, roster.settings)).build_members() == ()
 
 
 def test_init_command_applies_options_and_reports_slow_sites(tmp_path, monkeypatch):

@@ -32,8 +32,7 @@ from hubfleet.cli.roster_operation import RosterOperation
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.roster import Settings
 from hubfleet.provisioning.inventory import read_inventory
-from hubfleet.provisioning.roster_edit import SITE_COLUMNS
-from hubfleet.provisioning.validation import InventoryRow
+from hubfleet.provisioning.validation import RATE_COLUMNS, InventoryRow
 
 PRESENCE_LABELS = {True: "yes", False: "no", None: None}
 
@@ -44,7 +43,6 @@ InventoryOption: TypeAlias = Annotated[
 SiteOption: TypeAlias = Annotated[str | None, typer.Option(metavar="NAME")]
 AddressOption: TypeAlias = Annotated[str | None, typer.Option(metavar="HOST:PORT")]
 RateOption: TypeAlias = Annotated[float | None, typer.Option(metavar="MBIT", help="Of the whole site.")]
-BitsOption: TypeAlias = Annotated[int | None, typer.Option(metavar="8|32", help="Of the whole site.")]
 SecondsOption: TypeAlias = Annotated[float | None, typer.Option(metavar="SECONDS")]
 SkipOption: TypeAlias = Annotated[
     bool,
@@ -137,7 +135,6 @@ def add_members(
     listen_address: AddressOption = None,
     uplink_mbit: RateOption = None,
     downlink_mbit: RateOption = None,
-    batch_bits: BitsOption = None,
     inventory: InventoryOption = None,
     output_directory: OutputOption = None,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
@@ -193,7 +190,6 @@ def update_members(
     address: AddressOption = None,
     uplink_mbit: RateOption = None,
     downlink_mbit: RateOption = None,
-    batch_bits: BitsOption = None,
     inventory: InventoryOption = None,
     round_period: SecondsOption = None,
     collect_timeout: SecondsOption = None,
@@ -212,7 +208,7 @@ def update_members(
     as_json: JsonOption = False,
 ) -> None:
     """Change a peer's site or address, a site's link, or the round settings."""
-    link = select_given_options(locals(), SITE_COLUMNS)
+    link = select_given_options(locals(), RATE_COLUMNS)
     settings = select_given_options(locals(), Settings.__struct_fields__)
     if (address is not None and name is None) or (link and name is None and site is None):
         raise ConfigurationError("--address needs NAME, and a link option needs NAME or --site")

@@ -59,7 +59,7 @@ def create_fleet(
 
 
 def build_roster(rows: Sequence[InventoryRow], settings: Settings) -> Roster:
-    """Validate rows and settings. A link rate or batch_bits in any row of a site applies to the site."""
+    """Validate rows and settings. A link rate in any row of a site applies to the site."""
     validate_rows(rows)
     validate_settings(settings, len(rows))
     if settings.has_remote_acknowledgement and len({row.site for row in rows}) == 1:
@@ -69,17 +69,8 @@ def build_roster(rows: Sequence[InventoryRow], settings: Settings) -> Roster:
         )
     uplinks = {row.site: float(row.uplink_mbit) for row in rows if row.uplink_mbit}
     downlinks = {row.site: float(row.downlink_mbit) for row in rows if row.downlink_mbit}
-    quantized_sites = {row.site for row in rows if row.batch_bits == 8}
     members = tuple(
-        Member(
-            peer_id,
-            row.name,
-            row.site,
-            row.address,
-            uplinks.get(row.site),
-            downlinks.get(row.site),
-            batch_bits=8 if row.site in quantized_sites else 32,
-        )
+        Member(peer_id, row.name, row.site, row.address, uplinks.get(row.site), downlinks.get(row.site))
         for peer_id, row in enumerate(rows)
     )
     # Decoding converts int seconds to float, so that the digest equals the one that each peer computes.

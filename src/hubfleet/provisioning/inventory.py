@@ -7,16 +7,9 @@ import re
 from collections.abc import Iterator
 from dataclasses import fields
 from pathlib import Path
-from typing import Literal
 
 from hubfleet.errors import ConfigurationError
-from hubfleet.provisioning.validation import (
-    BATCH_BITS_VALUES,
-    RATE_COLUMNS,
-    CellError,
-    InventoryRow,
-    validate_rows,
-)
+from hubfleet.provisioning.validation import RATE_COLUMNS, CellError, InventoryRow, validate_rows
 
 __all__ = ["InventoryRow", "read_inventory"]
 
@@ -129,8 +122,6 @@ def _index_columns(header: list[str], row_number: int) -> dict[str, int]:
             continue
         stem = heading.partition("_")[0]
         similar = [column for column in absent if column.partition("_")[0] == stem]
-        if stem == "batch" and "bit" not in heading:
-            similar = []  # Headings such as batch_size and batch_number are unrelated to batch_bits.
         similar += difflib.get_close_matches(heading, absent, cutoff=0.9)
         if similar:
             reason = f"unknown column; rename it to {similar[0]}, or to something unlike that to ignore it"
@@ -150,18 +141,7 @@ def _parse_row(cells: dict[str, str], row_number: int) -> InventoryRow:
         uplink_mbit=uplink_mbit,
         downlink_mbit=downlink_mbit,
         listen_address=cells.get("listen_address") or None,
-        batch_bits=_parse_batch_bits(cells.get("batch_bits", ""), row_number),
     )
-
-
-def _parse_batch_bits(cell: str, row_number: int) -> Literal[8, 32] | None:
-    if not cell:
-        return None
-    for batch_bits in BATCH_BITS_VALUES:
-        # A spreadsheet or a data frame may format an integer column as 8.0 or 8,00.
-        if re.fullmatch(rf"{batch_bits}([.,]0{{1,2}})?", cell):
-            return batch_bits
-    raise CellError(row_number, "batch_bits", f"{cell!r} is not 8 or 32; an empty cell is also valid")
 
 
 def _parse_rate(cell: str, row_number: int, column: str) -> float | None:

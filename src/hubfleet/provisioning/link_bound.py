@@ -18,16 +18,14 @@ class SlowSite:
 def compute_link_bound(roster: Roster, model_size: int) -> float:
     """Return the seconds that one round takes at least, if model_size bytes cross each site link each way.
 
-    The hubs are assumed to be at the sites with the fastest downlinks, one per site. A site with
-    batch_bits 8 uploads a quarter of model_size.
+    The hubs are assumed to be at the sites with the fastest downlinks, one per site.
     """
     links = _get_site_links(roster)
     uplinks = [link.uplink_bytes_per_second for link in links]
     downlinks = sorted((link.downlink_bytes_per_second for link in links), reverse=True)
-    model_copy_count = sum(link.batch_bits / 32 for link in links)
     collect_seconds = max(
         max(_compute_upload_seconds(link, 1) for link in links),
-        model_copy_count / sum(downlinks[: roster.hub_count]),
+        len(links) / sum(downlinks[: roster.hub_count]),
     )
     dissemination_seconds = max(1 / min(downlinks), (len(links) - 1) / sum(uplinks))
     return model_size * (collect_seconds + dissemination_seconds)
@@ -65,7 +63,7 @@ def compute_catch_up_delay(settings: Settings) -> float:
 
 
 def _compute_upload_seconds(link: Member, model_size: int) -> float:
-    return model_size * link.batch_bits / 32 / link.uplink_bytes_per_second
+    return model_size / link.uplink_bytes_per_second
 
 
 def _get_site_links(roster: Roster) -> list[Member]:

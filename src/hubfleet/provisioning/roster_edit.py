@@ -12,8 +12,6 @@ from hubfleet.ledger.roster import MAX_PEER_ID, MIN_QUORUM_SIZE, Member, Roster,
 from hubfleet.provisioning.fleet import build_roster
 from hubfleet.provisioning.validation import RATE_COLUMNS, InventoryRow, validate_max_staleness, validate_rows
 
-SITE_COLUMNS = (*RATE_COLUMNS, "batch_bits")
-
 
 class RosterEdit:
     """Each method raises ConfigurationError. The result obeys every rule of a new fleet's inventory."""
@@ -25,7 +23,7 @@ class RosterEdit:
         self.removed: list[int] = []
         self._rows = {member.id: _to_row(member) for member in roster.members}
         self._site_values: dict[str, dict[str, Any]] = {
-            member.site: {column: getattr(member, column) for column in SITE_COLUMNS}
+            member.site: {column: getattr(member, column) for column in RATE_COLUMNS}
             for member in roster.members
         }
 
@@ -68,7 +66,7 @@ class RosterEdit:
             self.removed.append(peer_id)
 
     def update_member(self, row: InventoryRow) -> None:
-        """A link rate or batch_bits in row applies to its whole site."""
+        """A link rate in row applies to its whole site."""
         self._rows[self.get_member(row.name).id] = InventoryRow(row.name, row.site, row.address)
         self._site_values.setdefault(row.site, {}).update(_get_site_values(row))
 
@@ -77,7 +75,7 @@ class RosterEdit:
         return self._rows[self.get_member(name).id]
 
     def update_site(self, site: str, **values: float | None) -> None:
-        """values has columns of SITE_COLUMNS, and None keeps one. An earlier update may have created site."""
+        """values has columns of RATE_COLUMNS, and None keeps one. An earlier update may have created site."""
         sites = {row.site for row in self._rows.values()}
         if site not in sites:
             raise ConfigurationError(f"no site is named {site!r}{_suggest(site, sites)}")
@@ -114,7 +112,9 @@ class RosterEdit:
         max_staleness = (self.settings if self.added else settings).max_staleness
         validate_max_staleness(max_staleness, self.roster.id_count + len(self.added))
         members = [
-            msgspec.structs.replace(member, id=peer_id)
+            msgspec.structs.replace(
+                member, id=peer_id, batch_bits=self.roster.by_id.get(peer_id, member).batch_bits
+            )
             for peer_id, member in zip(self._rows, build_roster(rows, settings).members, strict=True)
         ]
         self._check_addresses(members)
@@ -143,7 +143,7 @@ def _to_row(member: Member) -> InventoryRow:
 
 
 def _get_site_values(row: InventoryRow) -> dict[str, Any]:
-    return {column: value for column in SITE_COLUMNS if (value := getattr(row, column)) is not None}
+    return {column: value for column in RATE_COLUMNS if (value := getattr(row, column)) is not None}
 
 
 def _suggest(name: str, known_names: Iterable[str]) -> str:

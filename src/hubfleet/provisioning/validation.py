@@ -5,7 +5,6 @@ import re
 import unicodedata
 from collections.abc import Hashable, Iterator, Sequence
 from dataclasses import dataclass
-from typing import Literal
 
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.roster import (
@@ -29,7 +28,6 @@ MAX_SETTLED_BYTES = MAX_HEADER_BYTES // 2
 """A catch-up sends the settled keys of the staleness window in one frame, together with a record."""
 _SETTLED_ENTRY_BYTES = 8  # The base round and the length of its bitmap.
 RATE_COLUMNS = ("uplink_mbit", "downlink_mbit")
-BATCH_BITS_VALUES: tuple[Literal[8, 32], ...] = (8, 32)
 _MIN_RATE_MBIT, _MAX_RATE_MBIT = 0.001, 10_000_000
 _NAME_PATTERN = re.compile(r"\w[\w.-]*")
 _WILDCARD_HOSTS = (ALL_INTERFACES, "0.0.0.0", "::")
@@ -37,7 +35,7 @@ _WILDCARD_HOSTS = (ALL_INTERFACES, "0.0.0.0", "::")
 
 @dataclass(frozen=True)
 class InventoryRow:
-    """One peer. The link rates and batch_bits are those of its site."""
+    """One peer. The link rates are those of its site."""
 
     name: str
     site: str
@@ -46,7 +44,6 @@ class InventoryRow:
     uplink_mbit: float | None = None
     downlink_mbit: float | None = None
     listen_address: str | None = None
-    batch_bits: Literal[8, 32] | None = None
 
 
 class CellError(ConfigurationError):
@@ -101,7 +98,7 @@ def _iterate_keys(row: InventoryRow) -> Iterator[tuple[str, Hashable]]:
     yield "name", _fold_text(row.name)
     yield "address", parse_address(row.address)
     yield "site", _fold_text(row.site)
-    for column in (*RATE_COLUMNS, "batch_bits"):
+    for column in RATE_COLUMNS:
         if getattr(row, column) is not None:
             yield column, row.site
 
@@ -148,8 +145,6 @@ def _validate_cells(row: InventoryRow, row_number: int | str) -> None:
         if rate is not None and not _MIN_RATE_MBIT <= rate <= _MAX_RATE_MBIT:
             reason = f"{rate:g} is not between {_MIN_RATE_MBIT} and {_MAX_RATE_MBIT} Mbit/s"
             raise CellError(row_number, column, reason)
-    if row.batch_bits is not None and row.batch_bits not in BATCH_BITS_VALUES:
-        raise CellError(row_number, "batch_bits", f"{row.batch_bits!r} is not 8 or 32")
 
 
 def validate_settings(settings: Settings, peer_count: int) -> None:

@@ -72,7 +72,6 @@ class MemberRoutes:
                 member.id,
                 member.uplink_mbit,
                 member.downlink_mbit,
-                member.batch_bits,
                 has_bit(live_peers, member.id) if ledger.round else None,
             )
             for member in roster.members
