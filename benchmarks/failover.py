@@ -7,6 +7,7 @@ with the fork that has none.
 """
 
 import io
+import itertools
 import logging
 import multiprocessing
 import statistics
@@ -24,9 +25,10 @@ from benchmarks.scale.run import build_config
 from simulator import Host
 from simulator.large_fleet import LargeSimulation
 
-WARM_UP_ROUND = 3
+WARM_UP_ROUND = 2
 FAULTY_ROUND_COUNT = 2
-HEALED_ROUND_COUNT = 3
+HEALED_ROUND_COUNT = 2
+STOPS = ("killed", "unpowered", "frozen")
 CHUNKS_PER_HUB = 2
 PAUSE_PERIOD_SECONDS = 1.0
 RUNNING_SHARE = 0.04
@@ -153,14 +155,15 @@ def _run_trial(fault: str, delay: float, log_path: Path | None) -> Trial:
     start_bytes = [port.sent.byte_count for port in ports]
     simulation.run_for(delay)
     affected = {host.name for host in faults.inject(fault)}
-    simulation.wait_for_round(last_round := WARM_UP_ROUND + FAULTY_ROUND_COUNT)
+    round_count = 1 if fault.startswith(STOPS) else FAULTY_ROUND_COUNT
+    simulation.wait_for_round(last_round := WARM_UP_ROUND + round_count)
     sent_bytes = max(port.sent.byte_count - start for port, start in zip(ports, start_bytes, strict=True))
     if fault in ("none", "F2", "F3", "grey"):
         faults.is_active = fault == "grey"
         if fault != "grey":
             simulation.heal_all()
         simulation.wait_for_round(last_round := last_round + HEALED_ROUND_COUNT)
-    simulation.run_for(5.0)
+    simulation.run_for(2.0)
     checker, latencies, late_count = simulation.monitor.exactly_once, [], 0
     for update_id, acknowledgement in checker.acknowledgements.items():
         submission = acknowledgement.submission
@@ -173,10 +176,10 @@ def _run_trial(fault: str, delay: float, log_path: Path | None) -> Trial:
         log_path.write_text(timeline.getvalue(), encoding="utf-8")
     times = [history.reports[number].time for number in range(WARM_UP_ROUND, last_round + 1)]
     return Trial(
-        [later - earlier for earlier, later in zip(times, times[1:], strict=False)],
+        [later - earlier for earlier, later in itertools.pairwise(times)],
         statistics.quantiles(latencies, n=100, method="inclusive")[-1],
         late_count,
-        sent_bytes / FAULTY_ROUND_COUNT / simulation.config.scaled_model_bytes,
+        sent_bytes / round_count / simulation.config.scaled_model_bytes,
         simulation.violations,
     )
 
@@ -187,7 +190,7 @@ _warmed_up: tuple[LargeSimulation, ArrivalMeter, io.StringIO]
 def compare_faults(
     fault: Annotated[list[str], typer.Option(help="ACTION-ROLE (see Faults.inject), F2, F3 or grey.")],
     share: Annotated[list[float] | None, typer.Option(help="Of the round, before the fault.")] = None,
-    peers: int = 400,
+    peers: int = 250,
     max_site_size: int = 3,
     model_bytes: float = 4e6,
     round_period: float = 0.0,
@@ -208,7 +211,7 @@ def compare_faults(
     config = build_config(parameters)
     config = replace(config, chunk_count=CHUNKS_PER_HUB * config.create_roster().hub_count)
     with LargeSimulation(config, seed, timeline) as simulation:
-        logging.getLogger("hubfleet.coordinator").setLevel(logging.DEBUG)
+        logging.getLogger("hubfleet").setLevel(logging.DEBUG)
         simulation.workload.sample_counts = [100] * config.peer_count
         _warmed_up = simulation, ArrivalMeter(simulation, {}), timeline
         simulation.start_all()

@@ -21,6 +21,7 @@ from hubfleet.dissemination.disseminator import ModelDisseminator
 from hubfleet.dissemination.records import RecordExchange
 from hubfleet.model.layout import Layout
 from hubfleet.overlay.elevator import Elevator
+from hubfleet.overlay.failure_detector import FailureDetector
 from hubfleet.overlay.heartbeat_backoff import HeartbeatBackoff
 from hubfleet.overlay.links import Links
 from hubfleet.overlay.plan import CurrentPlan
@@ -45,6 +46,7 @@ class PeerComponents:
         self.links = links = Links(context, self._has_quorum_contact)
         HeartbeatBackoff(context, links)
         self.current_plan = current_plan = CurrentPlan()
+        self.failure_detector = detector = FailureDetector(context, lambda: self.follower.open_time)
 
         self.vector_store = vector_store = VectorStore(
             context, layout, current_plan, state.report_error, state.request_save
@@ -57,7 +59,7 @@ class PeerComponents:
             state.changed,
             lambda: state.fence is not None,
         )
-        replica_client = ReplicaClient(context, current_plan, routes, transfers)
+        replica_client = ReplicaClient(context, current_plan, routes, transfers, detector)
         self.replicator = UpdateReplicator(
             context, current_plan, routes, vector_store, transfers, replica_client
         )
@@ -112,7 +114,7 @@ class PeerComponents:
         )
         self.symbols: Symbols = Symbols(context, store, disseminator, self.history, placement, archive)
 
-        follower = Follower(context, links, records)
+        follower = Follower(context, links, records, detector)
         self.follower: Follower = follower
         self.catch_up = catch_up = StartupCatchUp(context, links, state, disseminator)
         self.voter = Voter(

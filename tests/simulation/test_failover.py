@@ -37,24 +37,24 @@ def test_peer_that_a_firewall_keeps_from_the_coordinator_does_not_end_its_ballot
                 raise ConnectionRefusedError("rejected by a firewall")
             return await connect(interface, peer_id, *arguments)
 
-        def has_short_timeout(host):
-            follower = host.peer.components.follower
-            return follower.expiry_time - follower.heartbeat_time < SETTINGS.failure_timeout / 2
+        def has_seen_refutation(host):
+            return get_heartbeat(host).check_count > 0 and not host.peer.components.follower.is_suspected
 
         async def close_link(peer):
             link.close()
 
         monkeypatch.setattr(NetworkInterface, "connect", connect_unless_rejected)
         simulation.call_peer(coordinator, close_link)
-        simulation.run_until(lambda: all(map(has_short_timeout, followers)), 1, "the suspicion to spread")
+        simulation.run_until(lambda: all(map(has_seen_refutation, followers)), 1, "the refutation")
         simulation.run_for(SETTINGS.failure_timeout)
 
         async def repeat_suspicion(peer):
             peer.components.follower.suspect_coordinator(peer.components.follower.heartbeat)
 
-        simulation.call_peer(witness, repeat_suspicion)
-        simulation.run_for(0.5)
-        assert not any(map(has_short_timeout, followers))
+        for _ in range(10):
+            simulation.call_peer(witness, repeat_suspicion)
+            simulation.run_for(0.5)
+            assert all(map(has_seen_refutation, followers))
         assert {get_heartbeat(host).ballot for host in simulation.hosts} == {ballot}
         simulation.finish()
 

@@ -11,8 +11,10 @@ from hubfleet.aggregation.transfer import Transfers
 from hubfleet.aggregation.vector_store import Entry, VectorKind
 from hubfleet.aggregation.weighted_sum import WeightedSum
 from hubfleet.context import PeerContext
+from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.record import UpdateKey
 from hubfleet.ledger.roster import PeerId
+from hubfleet.overlay.failure_detector import FailureDetector
 from hubfleet.overlay.plan import CurrentPlan
 from hubfleet.runtime.tasks import get_time, run_until_first
 from hubfleet.transport.channel import Message
@@ -20,6 +22,8 @@ from hubfleet.transport.pacer import Pacer
 from hubfleet.transport.progress import Progress
 
 logger = logging.getLogger(__name__)
+
+RESENT_VECTOR_SHARE = 0.5  # On average, a relay fails when half of the site's upload is done.
 
 
 class GetReplicaState(Message, frozen=True):
@@ -38,12 +42,18 @@ class ReplicaState(Message, frozen=True):
 
 class ReplicaClient:
     def __init__(
-        self, context: PeerContext, current_plan: CurrentPlan, routes: Routes, transfers: Transfers
+        self,
+        context: PeerContext,
+        current_plan: CurrentPlan,
+        routes: Routes,
+        transfers: Transfers,
+        detector: FailureDetector,
     ) -> None:
         self._context = context
         self._current_plan = current_plan
         self._routes = routes
         self._transfers = transfers
+        self._detector = detector
 
     async def keep_vector(
         self,
@@ -58,36 +68,67 @@ class ReplicaClient:
         Return the keys that the replica declines, or none if it fails or stalls.
         """
         context, base_round, progress = self._context, vector.manifest.base_round, self._transfers.progress
-        replica, backups, monitor = replicas[0], replicas[1:], None
-        while True:
-            start_time = get_time()
-            if kind == VectorKind.BATCH and self._routes.has_timed_out(replica):
-                return []  # Another vector of this peer has left replica, which is as slow for this one.
-            try:
-                copy = self.copy_vector(vector, kind, [replica, *backups], may_forward)
-                if monitor:
-                    copy = run_until_first(copy, self._check_rounds(monitor, replica))
-                elif kind == VectorKind.BATCH and not backups:
-                    copy = run_until_first(copy, self._check_timeouts(replica))
-                replica, conflicts = await copy
-                if conflicts:
-                    return conflicts
-                if monitor:
-                    monitor.check_rounds(replica, get_time() - start_time)
-                backups, monitor = (), monitor or StallMonitor(context, self._current_plan)
-                if (
-                    monitor.check_progress(progress.replica_counts[base_round][replica])
-                    and kind == VectorKind.BATCH
-                ):
+        replica, start_time = replicas[0], get_time()
+
+        async def repeat_offer() -> list[UpdateKey]:
+            nonlocal replica, start_time
+            replica, conflicts = await self.copy_vector(vector, kind, replicas, may_forward)
+            monitor = StallMonitor(context, self._current_plan)
+            while not conflicts:
+                has_progress = monitor.check_progress(progress.replica_counts[base_round][replica])
+                if has_progress and kind == VectorKind.BATCH:
                     progress.note_progress(base_round)
-            except OSError as error:
-                logger.debug(
-                    "peer %d does not hold update %s: %s", replica, vector.manifest.updates[0].id, error
+                on_delivered(replica)
+                await asyncio.sleep(context.heartbeat_interval)
+                start_time = get_time()
+                _, conflicts = await run_until_first(
+                    self.copy_vector(vector, kind, [replica], may_forward),
+                    self._check_rounds(monitor, replica),
                 )
-                self._routes.suspect(replica, error, start_time)
-                return []
-            on_delivered(replica)
-            await asyncio.sleep(context.heartbeat_interval)
+                if not conflicts:
+                    monitor.check_rounds(replica, get_time() - start_time)
+            return conflicts
+
+        async def detect_failure() -> NoReturn:
+            while await self._wait_for_failure(replica) != replica:
+                pass  # A backup has taken vector.
+            raise TimeoutError("the replica has failed")
+
+        async def wait_for_other_timeout() -> list[UpdateKey]:
+            """A replica that another vector of this peer has left is as slow for this one."""
+            while not self._routes.has_timed_out(replica):
+                await asyncio.sleep(context.heartbeat_interval / 4)
+            return []
+
+        try:
+            monitors = [wait_for_other_timeout()] if kind == VectorKind.BATCH else []
+            return await run_until_first(*monitors, repeat_offer(), detect_failure())
+        except OSError as error:
+            logger.debug("peer %d does not hold update %s: %s", replica, vector.manifest.updates[0].id, error)
+            self._routes.suspect(replica, error, start_time)
+            return []
+
+    async def _wait_for_failure(self, replica: int) -> int:
+        """Return replica once it misses two pings, or if it is in another site, once a new plan excludes it."""
+        detector, current_plan = self._detector, self._current_plan
+
+        def get_timeout() -> float:
+            return detector.compute_timeout(RESENT_VECTOR_SHARE * self._transfers.estimate_wan_seconds())
+
+        def is_excluded() -> bool:
+            return bool(current_plan.plan and has_bit(current_plan.plan.excluded_peers, replica))
+
+        if self._context.is_in_site(replica):
+            while await detector.ping(
+                await detector.wait_for_suspicion(replica, get_timeout), get_timeout() / 2
+            ):
+                pass
+            return replica
+        await current_plan.changed.wait_until(lambda: not is_excluded())
+        await current_plan.changed.wait_until(is_excluded)
+        for partial_copies in self._transfers.partial_copies.values():
+            partial_copies.pop(replica, None)
+        return replica
 
     async def _check_rounds(self, monitor: StallMonitor, replica: int) -> NoReturn:
         """Run beside a repeated offer, which a congested replica can delay for many rounds."""
@@ -95,12 +136,6 @@ class ReplicaClient:
         while True:
             await asyncio.sleep(self._context.heartbeat_interval)
             monitor.check_rounds(replica, get_time() - start_time)
-
-    async def _check_timeouts(self, replica: int) -> NoReturn:
-        """Run beside the first copy of a batch that has no backup. A relay's further batches wait for that copy."""
-        while not self._routes.has_timed_out(replica):
-            await asyncio.sleep(self._context.heartbeat_interval)
-        raise TimeoutError("another vector of this peer has left the holder")
 
     async def copy_vector(
         self, vector: WeightedSum, kind: VectorKind, replicas: Sequence[int], may_forward: bool = False

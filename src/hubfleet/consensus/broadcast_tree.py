@@ -51,6 +51,10 @@ class BroadcastTree:
         self._routes.clear()
         self._lazy_links.clear()
 
+    def start_flood(self) -> None:
+        """Send the next heartbeat on every link at once."""
+        self._lazy_links.clear()
+
     def drop_unsent_messages(self) -> None:
         self._convergecast.clear()
         self._heartbeats.clear()

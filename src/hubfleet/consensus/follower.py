@@ -12,6 +12,7 @@ from hubfleet.context import PeerContext
 from hubfleet.dissemination.records import RecordExchange
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
+from hubfleet.overlay.failure_detector import FailureDetector
 from hubfleet.overlay.links import Links
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.transport.channel import Channel
@@ -21,7 +22,6 @@ MAX_KNOWN_BALLOT_COUNT = 256
 MAX_DEFERRAL_COUNT = 2  # The first can move the batches off a slow hub, and the second the close forward.
 TIMEOUT_GROWTH = 1.25
 MAX_TIMEOUT_FACTOR = 4.0
-SUSPECTED_TIMEOUT_SHARE = 0.45  # Of timeout: about 1.5 heartbeat intervals, which a live coordinator meets.
 
 _get_order = operator.attrgetter("round", "ballot", "sequence")
 
@@ -34,7 +34,9 @@ def _outranks(followed: Heartbeat, challenger: Heartbeat) -> bool:
 
 
 class Follower:
-    def __init__(self, context: PeerContext, links: Links, records: RecordExchange) -> None:
+    def __init__(
+        self, context: PeerContext, links: Links, records: RecordExchange, detector: FailureDetector
+    ) -> None:
         self.heartbeat: Heartbeat | None = None
         """The latest heartbeat of the coordinator followed in the open round. See is_live."""
         self.heartbeat_time = -math.inf
@@ -59,6 +61,7 @@ class Follower:
         self._context = context
         self._links = links
         self._records = records
+        self._detector = detector
         self._round = context.ledger.round + 1
         self._failure_count = 0
         self._candidate_time = math.inf
@@ -67,6 +70,9 @@ class Follower:
         self._sequences: dict[object, int] = {}
         self._early_heartbeat: tuple[Channel, Heartbeat] | None = None
         self._suspicion: Suspicion | None = None
+        self._suspicion_time = -math.inf
+        self._check_sequence = 1
+        """The sequence number at which the latest liveness check of the followed ballot arrived."""
         self._votes = VoteTally()
         self._tree = BroadcastTree(context, links, lambda response: self.deliver_response(response))
         context.messenger.subscribe(Heartbeat, self._on_heartbeat)
@@ -87,12 +93,21 @@ class Follower:
     @property
     def expiry_time(self) -> float:
         """When the coordinator is presumed dead, unless another heartbeat arrives."""
+        timeout_time = self.heartbeat_time + self.timeout
+        if self.is_suspected:
+            return min(timeout_time, self._suspicion_time + self._detector.confirmation_timeout)
+        return timeout_time
+
+    @property
+    def is_suspected(self) -> bool:
+        """Whether the followed coordinator has yet to refute a Suspicion."""
         heartbeat, suspicion = self.heartbeat, self._suspicion
-        # One later heartbeat may have been in flight when the coordinator ended.
-        if heartbeat and suspicion and heartbeat.ballot == suspicion.ballot:
-            is_suspected = heartbeat.sequence <= suspicion.sequence + 1
-            return self.heartbeat_time + self.timeout * (SUSPECTED_TIMEOUT_SHARE if is_suspected else 1)
-        return self.heartbeat_time + self.timeout
+        return bool(
+            heartbeat
+            and suspicion
+            and heartbeat.ballot == suspicion.ballot
+            and heartbeat.check_count <= suspicion.check_count
+        )
 
     @property
     def is_live(self) -> bool:
@@ -131,11 +146,16 @@ class Follower:
         self._process_heartbeat(None, heartbeat)
 
     def suspect_coordinator(self, heartbeat: Heartbeat | Suspicion) -> None:
-        """Broadcast a Suspicion, which shortens expiry_time. Once per ballot, so a flapping peer cannot repeat it."""
-        followed, known = self.heartbeat, self._suspicion
-        is_followed = followed and followed.ballot == heartbeat.ballot and self.parent is not None
-        if is_followed and not (known and known.ballot == heartbeat.ballot):
-            self._suspicion = Suspicion(heartbeat.ballot, heartbeat.sequence)
+        """Broadcast a Suspicion, which shortens expiry_time until the coordinator has refuted it (rule S5)."""
+        followed = self.heartbeat
+        is_current = (
+            followed and followed.ballot == heartbeat.ballot and followed.check_count <= heartbeat.check_count
+        )
+        if is_current and not self.is_suspected:
+            self._suspicion, self._suspicion_time = (
+                Suspicion(heartbeat.ballot, heartbeat.check_count),
+                get_time(),
+            )
             self._links.broadcast(self._suspicion)
             self.suspected.notify()
 
@@ -198,11 +218,16 @@ class Follower:
                 and heartbeat.ballot < followed.ballot
             ):
                 # A delayed has_quorum can end this peer's ballot. Its followers would ignore the lower ballot.
-                self._links.broadcast(Suspicion(followed.ballot, followed.sequence))
+                self._links.broadcast(Suspicion(followed.ballot, followed.check_count))
             self._failure_count += followed is not None and followed.has_quorum and not self.is_live
             self._tree.start_ballot()
+            self._check_sequence = 1
             self._candidate_time = math.inf  # An outage may lie between two ballots.
             self._liveness_check_end_time = max(self._liveness_check_end_time, get_time() + 0.9 * interval)
+        elif heartbeat.check_count > followed.check_count:
+            self._tree.start_flood()
+            self._check_sequence = heartbeat.sequence
+        self._detector.backoff = heartbeat.backoff
         self._sequences[heartbeat.ballot] = heartbeat.sequence
         if len(self._sequences) > MAX_KNOWN_BALLOT_COUNT:
             del self._sequences[next(iter(self._sequences))]
@@ -246,7 +271,8 @@ class Follower:
         heartbeat = self.heartbeat
         if heartbeat and (response.round, response.ballot) == (heartbeat.round, heartbeat.ballot):
             self._tree.record_child(channel, response)
-            self.send_response(response, is_urgent=heartbeat.is_closed or heartbeat.sequence <= 2)
+            is_checking = heartbeat.sequence <= self._check_sequence + 1
+            self.send_response(response, is_urgent=heartbeat.is_closed or is_checking)
 
     def _on_votes(self, channel: Channel, message: Votes) -> None:
         if message.round == self._round:

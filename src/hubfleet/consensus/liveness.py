@@ -36,6 +36,9 @@ class FreshSet:
         else:
             self._buckets.append((now, bitmap))
 
+    def retain(self, bitmap: int) -> None:
+        self._buckets = deque((start_time, bucket & bitmap) for start_time, bucket in self._buckets)
+
     def get_bitmap(self, now: float, max_age: float = math.inf) -> int:
         while self._buckets and now - self._buckets[0][0] > self._timeout:
             self._buckets.popleft()
@@ -57,6 +60,10 @@ class FreshSet:
 class LivenessTracker:
     def __init__(self, timeout: float) -> None:
         self.ever_live_peers = 0
+        self.check_count = 0
+        """See Heartbeat.check_count."""
+        self.checked_peers = 0
+        """Bitmap of the peers that have responded since the latest liveness check began."""
         self.full = 0
         """Bitmap of the peers whose latest response has Flag.FULL."""
         self.quarantined = self.pending = self.uploading = self.current = 0
@@ -71,6 +78,7 @@ class LivenessTracker:
         """Record HeartbeatResponse.entries, and return the bitmap of the peers with Flag.PROMISED."""
         live_peers, healthy, contributing, promised = split_entries(entries)
         self.ever_live_peers |= live_peers
+        self.checked_peers |= live_peers
         self._live_peers.add(live_peers, now)
         self._promised.add(promised, now)
         self._accepting.add(select_flagged(entries, Flag.ACCEPTING), now)
@@ -82,6 +90,13 @@ class LivenessTracker:
         self.pending = self.pending & ~live_peers | select_flagged(entries, Flag.PENDING)
         self.uploading = self.uploading & ~live_peers | select_flagged(entries, Flag.UPLOADING)
         return promised
+
+    def start_check(self) -> None:
+        self.check_count, self.checked_peers = self.check_count + 1, 0
+
+    def expire_unchecked_peers(self) -> None:
+        """Count only checked_peers as live, until the others respond."""
+        self._live_peers.retain(self.checked_peers)
 
     def add_live_peer(self, peer_id: int, now: float) -> None:
         """Record a sign of life that carries no flags."""

@@ -91,6 +91,10 @@ class Heartbeat(Message, frozen=True):
     """With has_quorum, the time since the previous round committed."""
     lost_peers: bytes | None = None
     """Bitmap of the latest record's live_peers that no longer respond. Set once in SEARCH_HEARTBEATS."""
+    check_count: int = 0
+    """The liveness checks of this ballot after its first heartbeat. Each is flooded, and answered at once."""
+    backoff: Annotated[float, msgspec.Meta(ge=1, le=16)] = 1.0
+    """See FailureDetector.backoff."""
 
     def __post_init__(self) -> None:
         if len(set(self.hubs)) < len(self.hubs):
@@ -107,10 +111,12 @@ class Heartbeat(Message, frozen=True):
 
 
 class Suspicion(Message, frozen=True):
-    """The coordinator of ballot refused a connection after its heartbeat with this sequence number."""
+    """The coordinator of ballot seems to have failed. A heartbeat with a higher check_count refutes that."""
+
+    is_coalescible = True
 
     ballot: Ballot
-    sequence: int
+    check_count: int
 
 
 class HeartbeatResponse(Message, frozen=True):

@@ -64,6 +64,7 @@ class Voter:
         """The only acceptor state that a response may show: durable, and past the vote_delay of rule S8."""
         self._last_response: HeartbeatResponse | None = None
         self._response_time = -math.inf
+        self._check_count = 0
         self._changed = Signal(
             follower.heartbeat_received,
             catch_up.changed,
@@ -161,8 +162,11 @@ class Voter:
             is_overdue = heartbeat.sequence > (2 if heartbeat.has_quorum else 1)
             if is_overdue or not self._may_accept(heartbeat) or self._catch_up.vote_delay:
                 self.report_changes()
+        elif heartbeat.check_count != self._check_count:
+            self._send(self._build_response(heartbeat), is_urgent=True)
         elif get_time() - self._response_time > self._context.heartbeat_interval / 2:
             self._send(self._build_response(heartbeat), is_urgent=False)
+        self._check_count = heartbeat.check_count
 
     def report_changes(self) -> None:
         if heartbeat := self._follower.heartbeat:

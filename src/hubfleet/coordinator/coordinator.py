@@ -14,6 +14,7 @@ from hubfleet.aggregation.transfer import GetIntakeRate
 from hubfleet.components import PeerComponents
 from hubfleet.consensus.messages import Condition, Heartbeat, HeartbeatResponse, Notice
 from hubfleet.consensus.paxos import Ballot
+from hubfleet.coordinator.hub_monitor import HubMonitor
 from hubfleet.coordinator.round import CheckContent, Outcome, Phase, RequestShard, Round
 from hubfleet.coordinator.round_content import RoundContent
 from hubfleet.coordinator.round_timing import RoundTiming
@@ -25,7 +26,6 @@ from hubfleet.overlay.plan import CandidateDelta
 from hubfleet.runtime.buffers import compute_message_digest
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.transport.channel import RefusedError
-from hubfleet.transport.exit_probe import is_refusing_connections
 
 logger = logging.getLogger(__name__)
 
@@ -90,14 +90,19 @@ class Coordinator:
 
     async def run(self) -> Outcome:
         components, context, follower = self._components, self._context, self._components.follower
-        for hub in self.round.assignment.hubs if self._previous else ():
-            if hub != context.peer_id:
-                context.tasks.spawn(self._probe_hub(hub))
-        monitors = [context.tasks.spawn(self._monitor_hubs())]
+        detector = components.failure_detector
+        hub_monitor = HubMonitor(context, detector, self.round, self.changed)
+        monitors = [
+            context.tasks.spawn(hub_monitor.run(self._previous)),
+            context.tasks.spawn(self._monitor_hubs()),
+        ]
         if self._previous and self._previous.candidate:
             monitors.append(context.tasks.spawn(self._fetch_inputs(self._previous.candidate)))
         try:
             while context.ledger is self._ledger:
+                if follower.is_suspected and follower.parent is None:
+                    detector.record_false_suspicion()
+                    self.round.start_liveness_check()
                 for action in self.round.advance(get_time(), components.catch_up.is_voter):
                     match action:
                         case CheckContent():
@@ -114,6 +119,7 @@ class Coordinator:
                                 msgspec.structs.replace(
                                     action,
                                     has_expired_update=self._has_expired_update(),
+                                    backoff=detector.backoff,
                                     lost_peers=self._report_lost_peers(action),
                                 )
                             )
@@ -147,11 +153,6 @@ class Coordinator:
         while self._shard_requests:
             self._shard_requests.pop().cancel()
 
-    async def _probe_hub(self, hub: int) -> None:
-        """What ended the previous coordinator may have ended hub too."""
-        if await is_refusing_connections(self._context.messenger, hub):
-            self.round.assignment.unreachable_peers |= 1 << hub
-
     async def _query_hub(self, hub: int, plan_id: int) -> RoundInputs | None:
         try:
             inputs: RoundInputs | None
@@ -162,14 +163,8 @@ class Coordinator:
         return inputs
 
     async def _monitor_hubs(self) -> None:
-        """A response passes through several peers, any of which may stall. So a late hub is asked directly."""
-        interval, liveness = self._context.heartbeat_interval, self.round.liveness
         while True:
-            await asyncio.sleep(interval / 2)
-            recent_peers = liveness.get_live_peers(get_time(), max_age=1.5 * interval)
-            for hub in self.round.assignment.hubs:
-                if not has_bit(recent_peers, hub):
-                    self._context.tasks.spawn(self._query_hub(hub, 0))
+            await asyncio.sleep(self._context.heartbeat_interval / 2)
             for hub in self.round.assignment.list_reported_hubs():
                 self._context.tasks.spawn(self._query_intake_rate(hub))
 

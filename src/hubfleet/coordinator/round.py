@@ -215,6 +215,10 @@ class Round:
                 frozenset(inputs.submitted_ids),
             )
 
+    def start_liveness_check(self) -> None:
+        self.liveness.start_check()
+        self._next_heartbeat_time = -math.inf
+
     def check_collecting(self, plan_id: int) -> None:
         if self.phase != Phase.COLLECT or plan_id != self._plan_id:
             raise RefusedError("the plan is not collecting updates")
@@ -730,6 +734,7 @@ class Round:
             excluded_peers=encode_bitmap(assignment.excluded_peers),
             slow_peers=encode_bitmap(assignment.slow_peers),
             late_failover_count=self._late_failover_count,
+            check_count=self.liveness.check_count,
             commit_milliseconds=math.floor(1000 * max(0.0, now - self._timing.commit_time)),
         )
         self._actions.append(self._heartbeat)

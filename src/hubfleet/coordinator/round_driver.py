@@ -14,7 +14,7 @@ from hubfleet.ledger.record import Update
 from hubfleet.membership.pending_change import ProposeChange
 from hubfleet.overlay.plan import Plan
 from hubfleet.runtime.buffers import Buffer
-from hubfleet.runtime.tasks import Signal, get_time
+from hubfleet.runtime.tasks import Signal, get_time, run_until_first
 from hubfleet.transport.channel import Channel, RefusedError
 from hubfleet.transport.exit_probe import is_refusing_connections
 from hubfleet.transport.messenger import Reply
@@ -49,6 +49,7 @@ class RoundDriver:
         components.links.down_callbacks.append(self._on_link_down)
         components.follower.deliver_response = self._on_response
         components.follower.heartbeat_received.subscribe(self._on_heartbeat)
+        components.follower.suspected.subscribe(self._wake_coordinator)
         context.ledger_changed.subscribe(self._on_ledger_changed)
         context.messenger.serve(Submit, self._serve_submit)
         context.messenger.serve(ReportLostUpdate, self._serve_lost_update)
@@ -56,12 +57,43 @@ class RoundDriver:
 
     async def run(self) -> None:
         components, context = self._components, self._context
+        context.tasks.spawn(self._monitor_coordinator())
         while True:
             if not self._may_lead():
                 await components.catch_up.changed.wait_until(self._may_lead)
                 await asyncio.sleep(STAGGER_HEARTBEATS * context.heartbeat_interval)
             if (rank := await self._wait_for_turn()) is not None:
                 await self._run_ballots(rank)
+
+    async def _monitor_coordinator(self) -> None:
+        """The hubs and the successors ping the coordinator."""
+        follower, detector = self._components.follower, self._components.failure_detector
+
+        def find_monitored() -> int | None:
+            heartbeat, own_id = follower.live_heartbeat, self._context.peer_id
+            if not heartbeat or not heartbeat.has_quorum or heartbeat.coordinator == own_id:
+                return None
+            is_monitor = own_id in heartbeat.hubs or own_id in self._list_successors(heartbeat)
+            return heartbeat.coordinator if is_monitor else None
+
+        async def wait_for_change(coordinator: int) -> int | None:
+            await self._changed.wait_until(lambda: find_monitored() != coordinator)
+            return None
+
+        while True:
+            if (coordinator := find_monitored()) is None:
+                await follower.heartbeat_received.wait()
+                continue
+            suspicion = detector.wait_for_suspicion(coordinator, lambda: detector.hub_timeout)
+            suspect = await run_until_first(wait_for_change(coordinator), suspicion)
+            if follower.heartbeat and follower.heartbeat.coordinator == suspect:
+                logger.debug("coordinator %s does not answer a ping", self._context.get_name(coordinator))
+                follower.suspect_coordinator(follower.heartbeat)
+
+    def _list_successors(self, heartbeat: Heartbeat) -> list[int]:
+        hubs = dict.fromkeys((*heartbeat.hubs, *self._context.ledger.record.body.hubs))
+        members = self._context.roster.by_id
+        return [hub for hub in hubs if hub != heartbeat.coordinator and hub in members][:SUCCESSOR_COUNT]
 
     def _may_lead(self) -> bool:
         return self._components.catch_up.is_voter and self._components.catch_up.is_caught_up
@@ -106,12 +138,7 @@ class RoundDriver:
         own_id, election = self._context.peer_id, self._components.elevator.current
         if self._components.disseminator.is_lagging:
             return None  # Its throttled links delay the election's caches and the coordinator's heartbeats.
-        successors = []
-        if lost:
-            hubs = dict.fromkeys((*lost.hubs, *self._context.ledger.record.body.hubs))
-            successors = [hub for hub in hubs if hub != lost.coordinator and hub in election.roster.by_id][
-                :SUCCESSOR_COUNT
-            ]
+        successors = self._list_successors(lost) if lost else []
         is_faulty = own_id in self._context.faults.list_faulty_peers()
         if own_id in successors and not is_faulty and not self._components.elevator.is_site_slow():
             return successors.index(own_id)
@@ -170,6 +197,9 @@ class RoundDriver:
         self._failed_site = site if has_failed else None
         if heartbeat.has_quorum:
             self._components.elevator.elect_next(heartbeat.hubs)
+        self._wake_coordinator()
+
+    def _wake_coordinator(self) -> None:
         if self.coordinator:
             self.coordinator.changed.notify()
 
@@ -186,8 +216,7 @@ class RoundDriver:
     def _on_ledger_changed(self) -> None:
         self._failed_site = None
         self._components.current_plan.publish(None)
-        if self.coordinator:
-            self.coordinator.changed.notify()
+        self._wake_coordinator()
 
     def _on_response(self, response: HeartbeatResponse) -> None:
         if self.coordinator:

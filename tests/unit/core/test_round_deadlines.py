@@ -67,7 +67,7 @@ def test_slow_round_with_a_spare_deferral_keeps_the_commit_interval(settings, is
 def test_deferrals_are_renewed_only_by_a_round_with_batches_in_time(rounds, expected_count):
     """rounds has the duration of each round, and whether it includes its batches or defers them."""
     context, now = Mock(**{"ledger.round": 0}), 0.0
-    follower = Follower(context, Mock(), Mock())
+    follower = Follower(context, Mock(), Mock(), Mock())
     for seconds, has_batches in rounds:
         context.ledger.record.body.batches = [Mock()] * has_batches
         follower.commit_time, follower.heartbeat = now, Mock(late_failover_count=int(not has_batches))
