@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import dataclasses
 import fnmatch
 import json
 import random
@@ -10,6 +11,7 @@ import sys
 from pathlib import Path
 
 from promise_check.catalog import SCENARIOS
+from promise_check.feature_scenarios.precision import PRECISIONS
 from promise_check.machines import convert_fault_log, provision_machines, record_load
 from promise_check.record import load_events
 from promise_check.report import create_report, format_report
@@ -49,6 +51,9 @@ def create_parser() -> argparse.ArgumentParser:
         )
         subparser.add_argument(
             "--source", type=parse_source, dest="command", metavar="DIR", help="or a source tree"
+        )
+        subparser.add_argument(
+            "--precision", choices=PRECISIONS, default="exact", help="compact makes every fleet start so"
         )
     for subparser in (run, scenario):
         subparser.add_argument(
@@ -96,17 +101,27 @@ def main() -> int:
         case "run":
             directories = [options.directory / name for name in select_scenarios(parser, options)]
             failure_count = run_scenarios(
-                directories, options.jobs, options.seed, options.command, options.old_command
+                directories,
+                options.jobs,
+                options.seed,
+                options.command,
+                options.old_command,
+                options.precision,
             )
             print(
                 f"seed {options.seed}: {len(directories) - failure_count} of {len(directories)} scenarios passed"
             )
             return 1 if failure_count else 0
         case "scenario":
-            asyncio.run(run_scenario(options.directory, options.seed, options.command, options.old_command))
+            asyncio.run(
+                run_scenario(
+                    options.directory, options.seed, options.command, options.old_command, options.precision
+                )
+            )
             return check_record(options.directory)
         case "provision":
             settings = create_large_settings(options.peers, options.parameters, options.collect_timeout)
+            settings = dataclasses.replace(settings, precision=options.precision)
             provision_machines(options.command, settings, options.hosts, options.directory)
         case "load":
             asyncio.run(

@@ -3,13 +3,22 @@
 import asyncio
 import hashlib
 import time
+from collections import defaultdict
 
 from promise_check.clients import RETRY_CODES, Clients, wait_until
 from promise_check.dtypes import INITIAL_TENSORS, list_tensor_errors, load_weights, measure_rounding
+from promise_check.rounding import RoundingSeries, compute_rms
 from promise_check.running_variance import STATISTIC_NAME, list_statistic_errors
-from promise_check.workload import compute_formula_error, create_initial_weights, hash_weights
+from promise_check.workload import (
+    Weights,
+    compute_changes,
+    compute_formula_error,
+    create_initial_weights,
+    hash_weights,
+)
 
 RECORD_SOURCE_COUNT = 3
+FLOAT32_ERROR = 2**-23
 FINAL_STATE_SAMPLE_SIZE = 3000
 AUDIT_TIMEOUT = 60
 AUDIT_CONCURRENCY = 32
@@ -25,6 +34,7 @@ class Auditor:
         self.clients, self.recorder, self.random = clients, clients.recorder, clients.random
         self.verified_round = -1
         self.included_base_rounds: dict[str, int] = {}  # The highest of each peer.
+        self._rounding_series: dict[str, RoundingSeries] = defaultdict(RoundingSeries)
         clients.start_task(self._follow_ledger())
         self.sampler = clients.start_task(self._sample_update_states())
 
@@ -43,9 +53,6 @@ class Auditor:
 
     async def _follow_ledger(self) -> None:
         settings, trainer_peers = self.clients.settings, self.clients.trainer_peers
-        eight_bit_peers = {
-            peer for peer, site in settings.assign_sites().items() if site in settings.eight_bit_sites
-        }
         models = {-1: create_initial_weights(settings.parameter_count)}
         extra_tensors = INITIAL_TENSORS
         while True:
@@ -59,12 +66,7 @@ class Auditor:
             if settings.has_statistic:
                 statistics[number] = models[number].pop(STATISTIC_NAME)
                 statistic_errors = list_statistic_errors(records[0], statistics)
-            error = await asyncio.to_thread(
-                compute_formula_error, records[0], models, trainer_peers, eight_bit_peers
-            )
-            if eight_bit_peers:
-                exact_error = compute_formula_error(records[0], models, trainer_peers)
-                self.recorder.append("quantization", round=number, formula_error=exact_error)
+            changes = await asyncio.to_thread(compute_changes, records[0], models, trainer_peers)
             for record in records:
                 self.recorder.append("round", **record)
             self.recorder.append(
@@ -72,7 +74,8 @@ class Auditor:
                 round=number,
                 model_hash=hashlib.sha256(content).hexdigest(),
                 weights_hash=hash_weights(models[number]),
-                formula_error=error,
+                formula_error=compute_formula_error(records[0], models, changes),
+                **self._check_rounded_tensors(records[0], models, changes),
                 tensor_errors=list_tensor_errors(records[0], previous_tensors, extra_tensors),
                 rounding=measure_rounding(records[0], previous_tensors, extra_tensors),
                 statistic_errors=statistic_errors,
@@ -87,6 +90,23 @@ class Auditor:
             if not trainer_peers:
                 del models[number - 1]
             self.verified_round = number
+
+    def _check_rounded_tensors(self, record: dict, models: dict[int, Weights], changes: Weights) -> dict:
+        """Return the fields of a `model` event. Only a tensor of `changes` is large enough to be rounded."""
+        violations, ratios = [], []
+        for name, bound in record.get("error_bounds", {}).items():
+            if name not in changes:
+                violations.append(f"{name} is rounded")
+                continue
+            expected = models[record["round"] - 1][name] + changes[name]
+            errors, dtype_error = (
+                models[record["round"]][name] - expected,
+                FLOAT32_ERROR * compute_rms(expected),
+            )
+            messages = self._rounding_series[name].list_violations(errors, changes[name], bound, dtype_error)
+            violations += [f"{name} {message}" for message in messages]
+            ratios.append(bound / (compute_rms(changes[name]) or 1))
+        return {"rounding_violations": violations, "bound_over_change": max(ratios, default=0)}
 
     async def _query_update_state(self, peer: str, update_id: str, timeout: float) -> bool:
         code, body = await self.clients.send_request(peer, f"updates/{update_id}", timeout=timeout)

@@ -3,7 +3,7 @@
 from functools import partial
 
 from promise_check import scenarios
-from promise_check.dtypes import INITIAL_TENSORS, UNQUANTIZED_TENSORS
+from promise_check.dtypes import INITIAL_TENSORS
 from promise_check.feature_scenarios import (
     archive,
     data_path,
@@ -13,6 +13,7 @@ from promise_check.feature_scenarios import (
     monitoring,
     odd_training,
     operators,
+    precision,
     recovery,
     restores,
     trainers,
@@ -75,9 +76,11 @@ SCENARIOS = {
     ),
     "slow_fsync": (disks.run_slow_fsync, create_settings((3, 2, 2))),
     "low_disks": (disks.run_low_disks, create_settings(has_own_disks=True)),
-    "eight_bit": (
+    "precision_switches": (precision.run_precision_switches, create_settings((5, 2, 2), has_trainers=True)),
+    "compact_random": (scenarios.run_random_faults, create_settings(precision="compact")),
+    "compact_dtypes": (
         updates.run_arithmetic,
-        create_settings((3, 2, 1), eight_bit_sites=("s1",), extra_tensors=UNQUANTIZED_TENSORS),
+        create_settings((3, 2, 1), precision="compact", extra_tensors=tuple(INITIAL_TENSORS)),
     ),
     "dtypes": (updates.run_arithmetic, create_settings((3, 2, 1), extra_tensors=tuple(INITIAL_TENSORS))),
     "monitoring": (monitoring.run_monitoring, create_settings()),

@@ -32,7 +32,6 @@ INITIAL_TENSORS = {
     **{name: np.linspace(-1, 1, 200, dtype=np.float32) for name in ("tied", "tied_copy")},
     "F16_copy": np.linspace(-1, 1, 64).astype(np.float16),
 }
-UNQUANTIZED_TENSORS = tuple(name for name in INITIAL_TENSORS if "F16" not in name)
 
 
 def load_weights(content: bytes) -> Weights:
@@ -93,7 +92,7 @@ def _find_errors(record: dict, name: str, previous: np.ndarray, actual: np.ndarr
         if actual.tobytes() != previous.tobytes():
             yield f"{name} has other bits, but no update changes it"
         return
-    if previous.dtype == np.float32:  # `compute_formula_error` covers this dtype, with 8-bit batches.
+    if previous.dtype == np.float32:  # `compute_formula_error` covers this dtype.
         return
     updates, previous, actual = record["updates"], previous.ravel(), actual.ravel()
     terms, sample_count = _compute_terms(record, name)

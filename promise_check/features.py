@@ -10,8 +10,8 @@ import numpy as np
 from promise_check.limits import is_limited
 from promise_check.liveness import DETECTION_TIME
 from promise_check.record import History, get_update_key, is_outlier
-from promise_check.safety import FORMULA_TOLERANCE
-from promise_check.workload import create_metrics
+from promise_check.rounding import MAX_BOUND_OVER_CHANGE, MAX_EXACT_VALUE_COUNT
+from promise_check.workload import BIAS_SIZE, create_metrics
 
 STABLE_MODEL_LIMIT = 10  # Seconds for the manual's "moments after the peer holds a round".
 MAX_ROUNDING_BIAS = 6  # Standard deviations.
@@ -203,10 +203,32 @@ def check_statistics(history: History) -> Iterator[str]:
             yield f"round {event['round']}: {error}"
 
 
-def check_quantization(history: History) -> Iterator[str]:
-    errors = [event["formula_error"] for event in history.events["quantization"]]
-    if history.settings.eight_bit_sites and max(errors, default=0) <= FORMULA_TOLERANCE:
-        yield f"every model is exact, so the sites {history.settings.eight_bit_sites} sent no 8-bit batch"
+def _get_precision(history: History, round_number: int) -> str:
+    events = [event for event in history.events["precision"] if event["round"] < round_number]
+    return events[-1]["precision"] if events else history.settings.precision
+
+
+def check_precision(history: History) -> Iterator[str]:
+    """An update keeps the encoding of its submission. An ordinary round has a fresh update of every member."""
+    for event in history.events["model"]:
+        number, record = event["round"], history.rounds.get(event["round"], {"updates": []})
+        for violation in event.get("rounding_violations", []):
+            yield f"round {number}: {violation}"
+        base_rounds = [update["base_round"] for update in record["updates"]]
+        first_round = min(base_rounds, default=number) + 1
+        precisions = {_get_precision(history, item) for item in range(first_round, number + 1)}
+        is_compact = record.get("precision") == "compact"
+        if is_compact and "compact" not in precisions:
+            yield f"round {number} is compact, but has no update from a compact fleet"
+        if record.get("error_bounds") and not is_compact:
+            yield f"the exact round {number} has error bounds"
+        is_ordinary = first_round == number and len(base_rounds) == len(history.get_members(number))
+        if is_ordinary and event.get("bound_over_change", 0) > MAX_BOUND_OVER_CHANGE:
+            yield f"the bound of round {number} is {event['bound_over_change']:.2f} of its change"
+    was_compact = "compact" in {_get_precision(history, number) for number in history.rounds}
+    is_roundable = history.settings.parameter_count - BIAS_SIZE > MAX_EXACT_VALUE_COUNT
+    if was_compact and is_roundable and not any(item.get("error_bounds") for item in history.rounds.values()):
+        yield "the fleet was compact, but no round has a rounded tensor"
 
 
 def check_metrics(history: History) -> Iterator[str]:

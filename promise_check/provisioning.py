@@ -30,11 +30,7 @@ def provision_fleet(
         ",".join([peer, site, *format_addresses(host_addresses[peer], index)])
         for index, (peer, site) in enumerate(settings.assign_sites().items())
     ]
-    header = INVENTORY_HEADER
-    if settings.eight_bit_sites:
-        header += ",batch_bits"
-        rows = [f"{row},{8 if row.split(',')[1] in settings.eight_bit_sites else 32}" for row in rows]
-    (directory / "peers.csv").write_text("\n".join([header, *rows, ""]))
+    (directory / "peers.csv").write_text("\n".join([INVENTORY_HEADER, *rows, ""]))
     weights = create_initial_weights(settings.parameter_count)
     weights |= {name: INITIAL_TENSORS[name] for name in settings.extra_tensors}
     if settings.has_statistic:
@@ -52,6 +48,9 @@ def provision_fleet(
         f"--collect-timeout={settings.collect_timeout}",
         f"--max-staleness={settings.max_staleness}",
         f"--heartbeat-interval={settings.heartbeat_interval}",
+        *(
+            ["--precision=compact"] if settings.precision == "compact" else []
+        ),  # Old releases lack the option.
     )
 
 

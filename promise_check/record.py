@@ -19,7 +19,7 @@
 | fit_failure, slow_fsync | A trainer's injected failure, and a `duration` in which every copy but one needed `delay` |
 | stable_model, open_model | A new `data/model.safetensors`, and whether an earlier one changed while it was open |
 | scrape, overview | `GET /metrics` between two statuses, and the rounds of the dashboard |
-| quantization | A model's difference from the exact formula, in a fleet with 8-bit batches |
+| precision | What an operator's command printed: the fleet has `precision` after `round` |
 | observation | The `expected` and `actual` result of a documented step |
 | load_end, error | The end of the submissions, and a failure of the scenario or of a peer process |
 | end | Optional. The conditions hold until now, and the records were read up to `round` |

@@ -10,6 +10,8 @@ MAX_EXACT_VALUE_COUNT = 4096
 SAMPLING_FACTOR = 1.1
 """The record bounds the expected RMS error. This allows 6 standard errors of the RMS of 2,000 errors."""
 MAX_BIAS_STANDARD_ERRORS = 6
+MAX_BOUND_OVER_CHANGE = 0.5
+"""In an ordinary round."""
 
 
 def compute_rms(values: np.ndarray) -> float:
@@ -37,3 +39,32 @@ def list_rounding_violations(
         for name, direction in (("upwards", 1.0), ("along its change", change)):
             if abs(bias := compute_bias(errors, direction)) > MAX_BIAS_STANDARD_ERRORS:
                 yield f"has a bias of {bias:.1f} standard errors {name}"
+
+
+class RoundingSeries:
+    """Finds a bias of one tensor that is too small to show in one round."""
+
+    def __init__(self) -> None:
+        self._error_sum: np.ndarray | float = 0.0
+        self._bias_sums = np.zeros(3)
+        self._round_count = 0
+
+    def list_violations(
+        self, errors: np.ndarray, change: np.ndarray, error_bound: float, dtype_error: float
+    ) -> list[str]:
+        """Like `list_rounding_violations`. Call it for the tensor's rounds in order.
+
+        Rounding to the nearest step, or with the same random numbers, repeats the errors of a steady change.
+        """
+        violations = list(list_rounding_violations(errors, change, error_bound, dtype_error))
+        if violations or (rms := compute_rms(errors)) <= dtype_error:
+            return violations
+        directions = {"upwards": 1.0, "along its change": change, "along its earlier errors": self._error_sum}
+        self._bias_sums += [compute_bias(errors, direction) for direction in directions.values()]
+        self._error_sum = self._error_sum + errors / rms
+        self._round_count += 1
+        return [
+            f"has a bias of {bias:.1f} standard errors {name}, over {self._round_count} rounds"
+            for name, bias in zip(directions, self._bias_sums / math.sqrt(self._round_count), strict=True)
+            if abs(bias) > MAX_BIAS_STANDARD_ERRORS
+        ]

@@ -1,6 +1,7 @@
 """Runs scenarios in parallel, each in network, mount and PID namespaces of its own."""
 
 import asyncio
+import dataclasses
 import shlex
 import shutil
 import subprocess
@@ -23,9 +24,13 @@ async def _watch_free_space(directory: Path) -> None:
         await asyncio.sleep(1)
 
 
-async def run_scenario(directory: Path, seed: int, command: list[str], old_command: list[str]) -> None:
+async def run_scenario(
+    directory: Path, seed: int, command: list[str], old_command: list[str], precision: str
+) -> None:
     """Run the scenario that `directory` is named after. Keep its record and logs, and delete its stores."""
     run_steps, settings = SCENARIOS[directory.name]
+    if precision == "compact" and not settings.starts_on_old_release:
+        settings = dataclasses.replace(settings, precision=precision)
     directory.mkdir(parents=True)
     fleet = Fleet(settings, directory, seed, command, old_command)
     try:
@@ -49,13 +54,19 @@ async def run_scenario(directory: Path, seed: int, command: list[str], old_comma
 
 
 def run_scenarios(
-    directories: list[Path], job_count: int, seed: int, command: list[str], old_command: list[str]
+    directories: list[Path],
+    job_count: int,
+    seed: int,
+    command: list[str],
+    old_command: list[str],
+    precision: str,
 ) -> int:
     """Return the number of scenarios that failed."""
 
     def run_in_namespaces(directory: Path) -> bool:
         options = [
             f"--seed={seed}",
+            f"--precision={precision}",
             f"--command={shlex.join(command)}",
             f"--old-command={shlex.join(old_command)}",
         ]

@@ -22,7 +22,7 @@ class Settings:
     has_statistic: bool = False  # The model has a running variance. Not with `has_trainers`.
     is_observed: bool = False  # Updates have a metric, and an `Observer` watches each peer.
     extra_tensors: tuple[str, ...] = ()  # Keys of `dtypes.INITIAL_TENSORS`, beside the float32 tensors.
-    eight_bit_sites: tuple[str, ...] = ()
+    precision: str = "exact"  # At the start.
     poll_interval: float = 0.2
     isolation_limit: float = 15
     catch_up_limit: float = 60

@@ -4,7 +4,7 @@ import functools
 import hashlib
 import math
 import zlib
-from collections.abc import Container, Iterable
+from collections.abc import Iterable
 
 import numpy as np
 
@@ -78,32 +78,33 @@ def compute_rms(tensors: Iterable[np.ndarray]) -> float:
     return math.sqrt(np.einsum("i,i", values, values) / values.size)
 
 
-def compute_formula_error(
-    record: dict, models: dict[int, Weights], trainer_peers: set[str], eight_bit_peers: Container[str] = ()
-) -> float:
-    """Return the largest |actual - expected| / (1 + |expected|) in the model of `record`.
+def compute_changes(record: dict, models: dict[int, Weights], trainer_peers: set[str]) -> Weights:
+    """Return the formula's change of each tensor in the round of `record`, in float64.
 
-    `models` has that round, the previous one, and the base rounds of the updates of `trainer_peers`.
-    Each update of `eight_bit_peers` excuses an error of 1/254 of its largest weighted magnitude.
+    `models` has the previous round, and the base rounds of the updates of `trainer_peers`.
     """
-    previous, actual = models[record["round"] - 1], models[record["round"]]
-    parameter_count = sum(tensor.size for tensor in previous.values())
+    changes = {name: np.zeros(tensor.shape) for name, tensor in models[record["round"] - 1].items()}
+    parameter_count = sum(tensor.size for tensor in changes.values())
     total_sample_count = sum(update["capped_sample_count"] for update in record["updates"])
-    expected = {name: tensor.astype(np.float64) for name, tensor in previous.items()}
-    quantization_bound = 0.0
     for update in record["updates"]:
         factor = np.float64(compute_update_weight(record["round"], update) / total_sample_count)
         delta = create_delta(parameter_count, update["peer"], update["base_round"], update["sample_count"])
-        if update["peer"] in eight_bit_peers:
-            quantization_bound += factor * max(np.abs(tensor).max() for tensor in delta.values()) / 254
         for name, tensor in delta.items():
             if update["peer"] in trainer_peers:
                 # The trainer adds the delta in float32, and its peer subtracts the base again.
                 base = models[update["base_round"]][name]
                 tensor = (base + tensor) - base
-            expected[name] += factor * tensor
+            changes[name] += factor * tensor
+    return changes
+
+
+def compute_formula_error(record: dict, models: dict[int, Weights], changes: Weights) -> float:
+    """Return the largest |actual - expected| / (1 + |expected|) in the tensors for which `record` has no bound."""
+    previous, actual = models[record["round"] - 1], models[record["round"]]
+    expected = {
+        name: previous[name] + changes[name] for name in changes.keys() - record.get("error_bounds", {})
+    }
     errors = [
-        np.max((np.abs(actual[name] - tensor) - quantization_bound) / (1 + np.abs(tensor)))
-        for name, tensor in expected.items()
+        np.max(np.abs(actual[name] - tensor) / (1 + np.abs(tensor))) for name, tensor in expected.items()
     ]
-    return float(np.max(errors))
+    return float(np.max(errors, initial=0))

@@ -1,4 +1,4 @@
-"""Invalid and mistaken updates, and the arithmetic of dtypes and 8-bit batches (docs/training.md)."""
+"""Invalid and mistaken updates, and the arithmetic of dtypes (docs/training.md)."""
 
 import asyncio
 

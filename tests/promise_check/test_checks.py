@@ -11,6 +11,7 @@ from promise_check import dtypes, running_variance, workload
 from promise_check.machines import convert_fault_log
 from promise_check.record import get_update_key
 from promise_check.report import CHECKS, create_report
+from promise_check.rounding import RoundingSeries
 from promise_check.settings import Settings
 
 PEERS = ["a", "b", "c", "d", "e"]
@@ -253,8 +254,10 @@ RECOVER = combine_edits(
     add_event(kind="lost_answer", time=300, **create_update("e", 29, 7), update_id="e-29", code=202),
     add_event(kind="lost_status", time=300, round=30),
 )
-QUANTIZE = combine_edits(
-    change_settings(eight_bit_sites=["s0"]), add_event(kind="quantization", time=50, formula_error=1e-4)
+ROUND_5_IS_COMPACT = combine_edits(
+    add_event(kind="precision", time=40, round=4, precision="compact"),
+    set_fields("round", {"round": 5}, precision="compact", error_bounds={"kernel": 0.01}),
+    set_fields("model", {"round": 5}, bound_over_change=0.4),
 )
 # Each key is an edit that keeps the record valid, and its value lists the edits that then violate a check.
 FEATURE_EDITS = {
@@ -346,8 +349,12 @@ FEATURE_EDITS = {
     add_event(kind="slow_fsync", time=100, duration=50, delay=1): [
         ("durable_acknowledgement", set_fields("answer", {"update_id": "a-6"}, time=62.5)),
     ],
-    QUANTIZE: [
-        ("quantization", set_fields("quantization", {}, formula_error=5e-8)),
+    ROUND_5_IS_COMPACT: [
+        ("precision", set_fields("precision", {}, round=5)),
+        ("precision", set_fields("round", {"round": 5}, precision="exact")),
+        ("precision", set_fields("round", {"round": 5}, error_bounds={})),
+        ("precision", set_fields("model", {"round": 5}, bound_over_change=0.6)),
+        ("precision", set_fields("model", {"round": 5}, rounding_violations=["kernel has a bias"])),
         ("dtypes", set_fields("model", {"round": 5}, tensor_errors=["I8[0]: 0 + 0.5 is 1, expected 0"])),
     ],
 }
@@ -468,9 +475,8 @@ def test_formula_error_detects_a_missing_staleness_discount():
             name: previous[name] + 0.75 * fresh[name] + np.float32(stale_factor) * stale[name]
             for name in previous
         }
-        return workload.compute_formula_error(
-            {"round": 5, "updates": updates}, {4: previous, 5: model}, set()
-        )
+        record, models = {"round": 5, "updates": updates}, {4: previous, 5: model}
+        return workload.compute_formula_error(record, models, workload.compute_changes(record, models, set()))
 
     assert compute_error(0.125) < 1e-7 < compute_error(0.25)
 
@@ -500,19 +506,29 @@ def test_only_a_frozen_peer_may_be_recovering_instead_of_isolated(reason, event_
 
 
 @pytest.mark.parametrize(
-    ("divisor", "eight_bit_peer", "is_violation"), [(255, "a", False), (250, "a", True), (255, "b", True)]
+    ("round_values", "message"),
+    [
+        (lambda values, rng: np.floor(values + rng.random(values.size)), None),
+        (lambda values, rng: np.floor(values + 0.99 * rng.random(values.size)), "upwards, over"),
+        (lambda values, rng: np.rint(values), "along its earlier errors"),
+        (
+            lambda values, rng: np.floor(values + np.random.default_rng(1).random(values.size)),
+            "earlier errors",
+        ),
+    ],
+    ids=["unbiased", "small bias", "nearest", "repeated seed"],
 )
-def test_formula_error_bounds_the_quantization(divisor, eight_bit_peer, is_violation):
-    update = create_update("a", 0, 100)
-    previous, delta = (
-        workload.create_initial_weights(100),
-        workload.create_delta(100, *get_update_key(update)),
-    )
-    model = {name: previous[name] + delta[name] * (1 + 1 / divisor) for name in previous}
-    error = workload.compute_formula_error(
-        {"round": 1, "updates": [update]}, {0: previous, 1: model}, set(), {eight_bit_peer}
-    )
-    assert (error > 1e-7) == is_violation
+def test_rounding_series_finds_a_bias_over_rounds(round_values, message):
+    rng, series = np.random.default_rng(0), RoundingSeries()
+    change = rng.normal(0, 2, 5000)
+
+    violations = [
+        violation
+        for _ in range(200)
+        for violation in series.list_violations(round_values(change, rng) - change, change, 6**-0.5, 0.0)
+    ]
+
+    assert message in violations[0] if message else not violations
 
 
 @pytest.mark.parametrize(
