@@ -33,6 +33,8 @@ class FleetConfig:
     irregular_update_probability: float = 0.05
     """The probability, each, of a skipped round, a stale base, a repeated request and a straggler."""
     coordinates_per_peer: int = 64
+    dense_value_count: int = 0
+    """The size of a second tensor, which the compact precision rounds. See deltas.py."""
     chunk_count: int = 4
     scaled_model_bytes: float | None = None
     """Scale all payloads so that the model costs the link time and counts of this many bytes."""
@@ -67,8 +69,12 @@ class FleetConfig:
         return self.coordinates_per_peer * self.peer_count
 
     @property
+    def value_count(self) -> int:
+        return self.coordinate_count + self.dense_value_count
+
+    @property
     def byte_scale(self) -> float:
-        return self.scaled_model_bytes / (4 * self.coordinate_count) if self.scaled_model_bytes else 1
+        return self.scaled_model_bytes / (4 * self.value_count) if self.scaled_model_bytes else 1
 
     def create_roster(self) -> Roster:
         return Roster(tuple(self.create_members()[: self.peer_count]), self.settings)

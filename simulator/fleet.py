@@ -8,7 +8,6 @@ from functools import partial
 from typing import TextIO
 
 import msgspec
-import numpy as np
 import safetensors.numpy
 
 from hubfleet.ledger.genesis import Genesis
@@ -18,13 +17,14 @@ from simulator import store
 from simulator.arithmetic import ArithmeticFault, FaultyKernels
 from simulator.config import FleetConfig
 from simulator.connectivity import Connectivity
+from simulator.deltas import TENSOR_NAME as TENSOR_NAME
+from simulator.deltas import create_weights
 from simulator.history import History
 from simulator.host import Host
 from simulator.loop import Scheduler, VirtualLoop
 from simulator.membership import Membership, RosterVersion
 from simulator.network import VirtualNetwork
 
-TENSOR_NAME = "weights"
 MAX_EVENTS_PER_PEER_SECOND = 10_000
 CREATION_UNIX_TIME = 1_800_000_000.0
 
@@ -52,9 +52,7 @@ class Fleet:
         """What a fault has replaced in the production modules. close undoes it."""
         self.kernels = FaultyKernels(self._find_arithmetic_fault, self.patches)
 
-        self.initial_model = safetensors.numpy.save(
-            {TENSOR_NAME: np.zeros(config.coordinate_count, np.float32)}
-        )
+        self.initial_model = safetensors.numpy.save(create_weights(config, 0.0))
         self.history.models[0] = self.initial_model
         self.roster = config.create_roster()
         chunk_size = 8 * -(-len(self.initial_model) // (8 * config.chunk_count))

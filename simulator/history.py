@@ -17,7 +17,7 @@ class RoundReport:
 
 @dataclass(eq=False)
 class Submission:
-    """An update whose delta is value at coordinate and negligible elsewhere."""
+    """An update whose delta has the norm abs(value). See deltas.py."""
 
     peer: str
     base_round: int

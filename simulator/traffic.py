@@ -27,7 +27,7 @@ def record_transfers(fleet: Fleet) -> list[Transfer]:
 
     def record_frame(source_id: int, destination_id: int, header: bytes, payload: Buffer) -> None:
         if len(payload):
-            size = len(payload) / (4 * fleet.config.coordinate_count)
+            size = len(payload) / (4 * fleet.config.value_count)
             transfers.append(
                 Transfer(fleet.now, fleet.all_hosts[source_id], fleet.all_hosts[destination_id], size)
             )

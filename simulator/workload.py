@@ -8,7 +8,7 @@ from functools import partial
 from hubfleet.errors import ConflictError, InvalidUpdateError, NotFoundError, PrunedError, UnavailableError
 from simulator.checkers.p3_exactly_once import ExactlyOnceChecker
 from simulator.checkers.remote_copies import RemoteCopyChecker
-from simulator.deltas import create_background
+from simulator.deltas import create_delta
 from simulator.fleet import Fleet
 from simulator.history import Submission
 from simulator.host import Host
@@ -118,8 +118,7 @@ class Workload:
 
     async def _submit_once(self, host: Host, submission: Submission) -> bool:
         """Return False if the outcome is unknown."""
-        vector = create_background(self._fleet.config)
-        vector[submission.coordinate] = submission.value
+        vector = create_delta(self._fleet.config, submission)
         size = (
             host.ledger.find_model_format(self._fleet.genesis, submission.base_round)
             .create_layout()

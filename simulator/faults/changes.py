@@ -6,7 +6,7 @@ from typing import Any
 import msgspec
 
 from hubfleet.ledger.change import Change, SignedChange
-from hubfleet.ledger.roster import Acknowledgement
+from hubfleet.ledger.roster import Acknowledgement, Precision
 from hubfleet.updates.drain import MARKER_PATH
 from simulator import store
 from simulator.faults import disks, links, processes
@@ -170,6 +170,19 @@ class ChangeFaults:
         settings = context.fleet.settings
         value = Acknowledgement.SITE if settings.has_remote_acknowledgement else Acknowledgement.REMOTE
         yield from self._submit(settings=msgspec.structs.replace(settings, acknowledgement=value))
+
+    def change_precision(self, context: FaultContext) -> Steps:
+        """Half of the time, a site stays cut off with updates of the earlier precision."""
+        fleet, site = context.fleet, context.select_site()
+        cut_id = None
+        if context.rng.random() < 0.5 and (others := fleet.list_other_hosts(site)):
+            cut_id = fleet.partition(site, others)
+            yield context.round_time
+        value = Precision.EXACT if fleet.settings.is_compact else Precision.COMPACT
+        yield from self._submit(settings=msgspec.structs.replace(fleet.settings, precision=value))
+        if cut_id is not None:
+            yield context.draw_duration()
+            fleet.heal_partition(cut_id)
 
     def renew_keys(self, context: FaultContext) -> Steps:
         """The change that revokes the old keys follows at once, or when the old connections have closed."""

@@ -3,17 +3,18 @@
 import numpy as np
 import safetensors.numpy
 
+from simulator.deltas import TENSOR_NAME, create_weights
 from simulator.faults.changes import disturb_change
 from simulator.faults.context import FaultContext, Steps
-from simulator.fleet import TENSOR_NAME, Fleet
+from simulator.fleet import Fleet
 from simulator.operator import Operator
 
 EXTRA_TENSOR_NAME = f"{TENSOR_NAME}_extra"
-"""It follows TENSOR_NAME in the file and in a vector, so the coordinates of the workload stay."""
+"""It is last in the file and in a vector, so the coordinates of the workload stay."""
 
 
 def create_model(fleet: Fleet, value: float, extra_count: int) -> bytes:
-    weights = {TENSOR_NAME: np.full(fleet.config.coordinate_count, value, np.float32)}
+    weights = create_weights(fleet.config, value)
     extra = {EXTRA_TENSOR_NAME: np.ones(extra_count, np.float32)} if extra_count else {}
     return safetensors.numpy.save(weights | extra)
 
