@@ -358,6 +358,10 @@ class Peer:
         """Return the verified safetensors file. Raises NotFoundError or UnavailableError."""
         return await self.components.history.fetch_model(await self._fetch_commit(round_number))
 
+    def get_partition(self) -> tuple[int, int]:
+        """Return FitContext.peer_id and FitContext.peer_id_count."""
+        return self._context.peer_id, max(self._context.roster.id_count, self._context.peer_id + 1)
+
     def get_config(self, base_round: int) -> Config:
         """Return what the trainers of this site read with base_round. Raises UnavailableError."""
         ledger, held = self._context.ledger, self.components.disseminator.held

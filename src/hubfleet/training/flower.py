@@ -38,9 +38,9 @@ class FlowerTrainer:
     ) -> None:
         """client may also be the result of NumPyClient.to_client().
 
-        config is passed to the client, with server_round added. names are the tensor names in the order of
-        the client's list; the default is parameter_0, parameter_1 and so on. initial_parameters is round 0
-        for a client without get_parameters.
+        config is passed to the client, with FitContext.config and server_round added. names are the tensor names
+        in the order of the client's list; the default is parameter_0, parameter_1 and so on. initial_parameters is
+        round 0 for a client without get_parameters.
         """
         self._client: NumPyClient = getattr(client, "numpy_client", client)
         # flwr.client.Client has the same method names, but takes messages instead of arrays.
@@ -69,13 +69,15 @@ class FlowerTrainer:
                 f"tensor {min(mismatched_names)!r} is in only one of the fleet's model and the client's names"
             )
         parameters = [weights[name] for name in names]
+        config = {**self._config, **context.config, "server_round": context.base_round + 1}
         metrics: dict[str, Any] = {}
         evaluated_count = 0
         if context.base_round > 0:  # As in Flower, no client evaluates the initial model.
             with suppress_evaluation_error(context):
-                metrics, evaluated_count = self._evaluate(parameters, context.base_round)
+                metrics, evaluated_count = self._evaluate(
+                    parameters, config | {"server_round": context.base_round}
+                )
         metric_sample_counts = dict.fromkeys(metrics, evaluated_count)
-        config = {**self._config, "server_round": context.base_round + 1}
         trained, sample_count, training_metrics = self._client.fit(parameters, config)
         if sample_count == 0:
             return None
@@ -89,10 +91,10 @@ class FlowerTrainer:
         }
         return FitResult(_assign_names(names, trained), sample_count, numeric_metrics, metric_sample_counts)
 
-    def _evaluate(self, parameters: list[Array], round_number: int) -> tuple[dict[str, Any], int]:
+    def _evaluate(self, parameters: list[Array], config: dict[str, Any]) -> tuple[dict[str, Any], int]:
         """Return the metrics and their sample count, which is 0 for the inherited evaluate."""
         loss, sample_count, client_metrics = self._client.evaluate(
-            [array.copy() for array in parameters], {**self._config, "server_round": round_number}
+            [array.copy() for array in parameters], config
         )
         metrics = {**client_metrics, "loss": loss}
         if "loss" in client_metrics and client_metrics["loss"] != loss:

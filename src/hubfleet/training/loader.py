@@ -1,4 +1,4 @@
-"""Resolves a trainer spec: `synthetic`, `noop` or MODULE:FACTORY.
+"""Resolves a trainer spec: `synthetic`, `noop` or MODULE:FACTORY, where FACTORY may also be a Flower ClientApp.
 
 A user's module is imported only in child processes, never in a peer or in the launcher that forks peers.
 """
@@ -58,6 +58,12 @@ def load_trainer(spec: str, name: str, site: str, settings: Mapping[str, Any]) -
     if os.getcwd() not in sys.path:
         sys.path.insert(0, os.getcwd())
     factory = getattr(importlib.import_module(module_name), factory_name, None)
+    if any(
+        base.__name__ == "ClientApp" and base.__module__.startswith("flwr.") for base in type(factory).__mro__
+    ):
+        from hubfleet.training.flower_app import FlowerAppTrainer
+
+        return FlowerAppTrainer(factory, settings)
     if not callable(factory):
         raise ConfigurationError(f"module {module_name!r} has no callable named {factory_name!r}")
     trainer = factory(name, site, settings)

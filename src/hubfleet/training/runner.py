@@ -92,7 +92,8 @@ class TrainingRunner:
                 if get_time() < self._restart_time:
                     return False
                 record_hash = self._peer.find_record_hash(base_round)
-                context = FitContext(base_round, self._name, self._site, self._peer.get_config(base_round))
+                config = self._peer.get_config(base_round)
+                context = FitContext(base_round, self._name, self._site, config, *self._peer.get_partition())
                 # No variable holds the model, so that the executor can release it before the trainer runs.
                 update = await self._executor.fit(await self._peer.get_model(base_round), context)
             self._restart_delay = MIN_RESTART_DELAY_SECONDS

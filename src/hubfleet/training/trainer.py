@@ -18,6 +18,9 @@ class FitContext:
     site: str
     config: Mapping[str, bool | int | float | str] = field(default_factory=dict, hash=False)
     """The values of `hubfleet config set` as of base_round, with the overrides of site."""
+    peer_id: int = 0
+    peer_id_count: int = 1
+    """The number of ids that the fleet has issued, to partition a shared data set by peer_id."""
 
 
 @dataclass(frozen=True)

@@ -56,6 +56,12 @@ class FakePeer:
     async def get_model(self, round_number):
         return self.model
 
+    def get_config(self, base_round):
+        return {}
+
+    def get_partition(self):
+        return 0, 1
+
     def find_record_hash(self, round_number):
         return round_number.to_bytes(16)
 
