@@ -156,6 +156,8 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [One unreadable file ended a peer's voting](unreadable-file-stops-peer.md)
 - [Peers that restarted with space for fewer than 9 rounds kept the archive full](restart-below-the-working-space.md)
 - [SIGTERM did not end a peer whose disk hung](sigterm-behind-a-hung-read.md)
+- [Pins, config, the pause and signing keys](model-pins.md)
+- [Retention as a setting](retention-setting.md)
 - [The stable path](stable-path.md)
 - [The working space was counted in model files and bytes](working-space-units.md)
 
