@@ -47,6 +47,8 @@ class Workload:
     async def _run_trainer(self, host: Host) -> None:
         base_round = -1
         while True:
+            if not self._fleet.config.has_timed_training:
+                host.peer.schedule.durations.clear()
             if self.waits_for_settlement:
                 base_round = await host.peer.wait_for_training(base_round)
             else:

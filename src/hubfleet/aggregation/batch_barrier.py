@@ -1,9 +1,11 @@
 """Decides when a relay stops waiting for the updates of its site."""
 
 import asyncio
+import enum
 import math
 from collections.abc import Callable
 
+from hubfleet.aggregation.flush import count_stragglers, get_tolerance_seconds
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.context import PeerContext
@@ -15,13 +17,26 @@ from hubfleet.transport.channel import Message
 from hubfleet.transport.messenger import Reply
 
 FIRST_PROBE_HEARTBEATS = 0.25
+PROBE_HEARTBEATS = 0.5
 MAX_PROBE_WIDTH = 16
 UPLOAD_MARGIN = 1.3
-LEVEL_SHARE = 0.8  # Each level of the tree leaves the rest of its parent's time for the LAN transfer.
+RESERVE_SHARE = (
+    0.1  # Of the collect timeout, and at most one progress window, for the hops to the coordinator.
+)
+FILL_SHARE = (
+    0.25  # Of one upload, which a batch may wait for its senders if it is too late for its round anyway.
+)
+LEVEL_HEARTBEATS = 0.25  # With one LAN transfer, the time that a relay waits longer than those below it.
+
+
+class Contribution(enum.IntEnum):
+    NONE = 0
+    TRAINING = 1
+    IN_TRANSIT = 2
 
 
 class IsContributing(Message, frozen=True):
-    """Answered with whether an update for base_round is still to be expected from this peer."""
+    """Answered with the Contribution for base_round that is still to be expected from this peer."""
 
     base_round: RoundNumber
 
@@ -30,12 +45,18 @@ class BatchBarrier:
     def __init__(
         self, context: PeerContext, current_plan: CurrentPlan, routes: Routes, transfers: Transfers
     ) -> None:
-        self.is_contributing: Callable[[int], bool] = lambda base_round: False
+        self.get_contribution: Callable[[int], Contribution] = lambda base_round: Contribution.NONE
         self._context = context
         self._current_plan = current_plan
         self._routes = routes
         self._transfers = transfers
         context.messenger.serve(IsContributing, self._serve_probe)
+
+    def estimate_upload_seconds(self) -> float:
+        """Return the time from the acknowledgement of an own update to the hubs. A remote copy is on a hub."""
+        context = self._context
+        is_remote = len(context.site_peer_ids) == 1 or context.settings.has_remote_acknowledgement
+        return 0.0 if is_remote else self._transfers.estimate_wan_seconds()
 
     async def wait_for_senders(
         self, base_round: int, is_root: bool, has_arrived: Callable[[UpdateKey], bool], arrived: Signal
@@ -59,39 +80,61 @@ class BatchBarrier:
         skipped = self._routes.get_skipped()
         expected[:] = [item for item in expected if item not in skipped]
         if list_missing():
-            level = 0 if is_root else len(tree.list_ancestors())
+            level_seconds = LEVEL_HEARTBEATS * self._context.heartbeat_interval
+            delay = tree.count_relay_levels() * (level_seconds + self._transfers.estimate_lan_seconds())
+            start_time, flushed = get_time(), asyncio.Event()
             await run_until_first(
-                wait_for_arrivals(), self._wait_for_deadline(level), self._probe(base_round, expected)
+                wait_for_arrivals(),
+                self._wait_for_deadline(start_time, delay, flushed),
+                self._probe(base_round, expected, flushed),
             )
 
-    async def _wait_for_deadline(self, level: int) -> None:
-        current_plan, collect_timeout = self._current_plan, self._context.settings.collect_timeout
-        close_time = math.inf
-        while (now := get_time()) < close_time:
-            if current_plan.plan:
-                upload_seconds = self._transfers.estimate_wan_seconds() * self._context.member.batch_bits / 32
-                spare_seconds = (
-                    current_plan.deadline
-                    - now
-                    - UPLOAD_MARGIN * upload_seconds
-                    - min(collect_timeout / 10, 10.0)
-                )
-                if spare_seconds <= 0:
-                    # This round is out of reach, so fill the batch a little.
-                    spare_seconds = upload_seconds / 4
-                elif upload_seconds < collect_timeout / 10:
-                    spare_seconds /= 2  # A further batch is cheap on this link.
-                close_time = min(close_time, now + spare_seconds * LEVEL_SHARE**level)
-            await current_plan.changed.wait(close_time - now)
+    async def _wait_for_deadline(self, start_time: float, delay: float, flushed: asyncio.Event) -> None:
+        """Set flushed at the flush time, and return at the deadline. Both come delay seconds later for this relay."""
+        settings, current_plan = self._context.settings, self._current_plan
+        while (now := get_time()) < (
+            time := min(self._get_flush_time(start_time), self._get_deadline(start_time))
+        ):
+            await current_plan.changed.wait(min(time - now, PROBE_HEARTBEATS * settings.heartbeat_interval))
+        deadline = min(now + settings.progress_window, self._get_deadline(start_time))
+        await asyncio.sleep(delay)
+        flushed.set()
+        await asyncio.sleep(deadline - now)
 
-    async def _probe(self, base_round: int, expected: list[int]) -> None:
+    def _get_flush_time(self, start_time: float) -> float:
+        """Return when to stop waiting for the peers that are still training.
+
+        Timed trainers hand in one upload before the opening, so a slow site cannot wait for the fleet's flush.
+        """
+        context, current_plan = self._context, self._current_plan
+        site_time = current_plan.open_time + get_tolerance_seconds(context.settings)
+        site_time -= self._transfers.get_stated_seconds()
+        is_timed = start_time < site_time and count_stragglers(len(context.roster.members))
+        return min(
+            self._postpone_if_missed(current_plan.flush_time, start_time), site_time if is_timed else math.inf
+        )
+
+    def _get_deadline(self, start_time: float) -> float:
+        """Return the latest start of an upload that ends before the collect timeout."""
+        settings = self._context.settings
+        reserve_seconds = min(RESERVE_SHARE * settings.collect_timeout, settings.progress_window)
+        upload_seconds = UPLOAD_MARGIN * self._transfers.estimate_wan_seconds()
+        return self._postpone_if_missed(
+            self._current_plan.deadline - upload_seconds - reserve_seconds, start_time
+        )
+
+    def _postpone_if_missed(self, time: float, start_time: float) -> float:
+        return time if time > start_time else start_time + FILL_SHARE * self._transfers.estimate_wan_seconds()
+
+    async def _probe(self, base_round: int, expected: list[int], flushed: asyncio.Event) -> None:
         """Remove from expected the peers that will not contribute. One that will is reason enough to wait."""
         context = self._context
 
         async def ask_peer(peer_id: int) -> bool:
             start_time = get_time()
             try:
-                if (await context.messenger.call(peer_id, IsContributing(base_round), bool))[0]:
+                answer, _ = await context.messenger.call(peer_id, IsContributing(base_round), Contribution)
+                if answer >= (Contribution.IN_TRANSIT if flushed.is_set() else Contribution.TRAINING):
                     return True
             except OSError as error:
                 self._routes.suspect(peer_id, error, start_time)
@@ -105,9 +148,9 @@ class BatchBarrier:
             skipped = self._routes.get_skipped()
             expected[:] = [peer_id for peer_id in expected if peer_id not in skipped]
             if any(await run_concurrently([ask_peer(peer_id) for peer_id in expected[:width]])):
-                await asyncio.sleep(context.heartbeat_interval / 2)
+                await asyncio.sleep(PROBE_HEARTBEATS * context.heartbeat_interval)
             else:
                 width = min(2 * width, MAX_PROBE_WIDTH)
 
     async def _serve_probe(self, sender: int, request: IsContributing, payload: Buffer) -> Reply:
-        return self.is_contributing(request.base_round), b""
+        return self.get_contribution(request.base_round), b""

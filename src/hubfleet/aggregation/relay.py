@@ -228,7 +228,7 @@ class Relay:
             if not self._admitted.keys().isdisjoint(entry.manifest.keys) or not self._is_valid(entry):
                 return False
             if self._is_own_update(entry):  # It returns from its second replica.
-                return self._batch_barrier.is_contributing(group[0])
+                return bool(self._batch_barrier.get_contribution(group[0]))
             return not entry.is_complete and get_time() - entry.used_time < context.heartbeat_interval
 
         while get_time() < deadline and any(map(is_arriving, self._vector_store.entries.values())):

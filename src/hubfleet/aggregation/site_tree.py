@@ -37,6 +37,13 @@ class SiteTree:
         later = [peer_id for peer_id in self.order[self._index + 1 :] if peer_id not in skipped]
         return self.list_upstream(skipped) + later[:FALLBACK_COUNT]
 
+    def count_relay_levels(self) -> int:
+        """Return how many relays an update passes at most before this peer, when no peer has failed."""
+        count, first = 0, self._index * FAN_IN + 1
+        while (first := first * FAN_IN + 1) < len(self.order):
+            count += 1
+        return count
+
     def list_senders(self) -> list[int]:
         """Return the peers whose updates pass through this one when no peer has failed."""
         senders = self.order[:1] if self._index == 1 else []

@@ -10,7 +10,7 @@ from hubfleet.updates.expiry_log import Expiry
 from hubfleet.views import StatusView
 
 MAX_WAIT_SECONDS = 60.0
-"""The longest long poll of GET /v1/status."""
+"""The longest long poll."""
 RECORD_HASH_HEADER = "Hubfleet-Record-Hash"
 """Of a model's response. An update names the value as base_record_hash."""
 CONFIG_HEADER = "Hubfleet-Config"
@@ -27,6 +27,11 @@ class Status(StatusView, frozen=True, kw_only=True):
     def from_view(cls, view: StatusView, trainer_error: str | None, write_error: str | None) -> Self:
         view = msgspec.structs.replace(view, storage_error=view.storage_error or write_error)
         return cls(**msgspec.structs.asdict(view), trainer_error=trainer_error, formats=FORMATS)
+
+
+class TrainingStart(msgspec.Struct, frozen=True):
+    base_round: int | None
+    """None if the long poll has ended before the start."""
 
 
 class HolderList(msgspec.Struct, frozen=True):

@@ -16,7 +16,7 @@ from aiohttp.typedefs import Handler, Middleware
 from hubfleet.api.monitoring.access import OVERVIEW_PATH, STATIC_PATHS, derive_dashboard_token
 from hubfleet.api.output_watchdog import OutputWatchdog
 from hubfleet.api.routes.bodies import create_json_response
-from hubfleet.api.routes.core import LONG_POLL_PATH, PUBLIC_PATHS
+from hubfleet.api.routes.core import LONG_POLL_PATHS, PUBLIC_PATHS
 from hubfleet.api.routes.parameters import read_query
 from hubfleet.api.routes.slots import release_tracebacks
 from hubfleet.api.schema import ErrorBody, UnauthorizedError
@@ -42,6 +42,7 @@ _QUERY_ROUTES = frozenset(
         "GET /v1/recovery/survey",
         "POST /v1/updates",
         "POST /v1/skips",
+        "POST /v1/training",
         "POST /v1/changes",
     }
 )
@@ -210,7 +211,7 @@ def _create_access_check(token: str) -> Middleware:
         connection.first_request_timer.cancel()
         connection.is_authenticated |= has_token
         connection.request_time = get_time()
-        connection.long_poll = asyncio.current_task() if path == LONG_POLL_PATH else None
+        connection.long_poll = asyncio.current_task() if path in LONG_POLL_PATHS else None
 
         limiter, now = limiters[has_token], get_time()
         if (delay := limiter.get_delay(None, now)) > MAX_DELAY_SECONDS:

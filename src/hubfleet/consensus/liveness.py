@@ -66,8 +66,8 @@ class LivenessTracker:
         """Bitmap of the peers that have responded since the latest liveness check began."""
         self.full = 0
         """Bitmap of the peers whose latest response has Flag.FULL."""
-        self.quarantined = self.pending = self.uploading = self.current = 0
-        """Likewise for Flag.QUARANTINED, Flag.PENDING, Flag.UPLOADING and Flag.CURRENT."""
+        self.quarantined = self.pending = self.uploading = self.current = self.training = 0
+        """Likewise for Flag.QUARANTINED, Flag.PENDING, Flag.UPLOADING, Flag.CURRENT and Flag.TRAINING."""
         self._live_peers = FreshSet(timeout)
         self._promised = FreshSet(timeout)
         self._accepting = FreshSet(timeout)
@@ -87,6 +87,7 @@ class LivenessTracker:
         self.full = self.full & ~live_peers | select_flagged(entries, Flag.FULL)
         self.quarantined = self.quarantined & ~live_peers | select_flagged(entries, Flag.QUARANTINED)
         self.current = self.current & ~live_peers | select_flagged(entries, Flag.CURRENT)
+        self.training = self.training & ~live_peers | select_flagged(entries, Flag.TRAINING)
         self.pending = self.pending & ~live_peers | select_flagged(entries, Flag.PENDING)
         self.uploading = self.uploading & ~live_peers | select_flagged(entries, Flag.UPLOADING)
         return promised

@@ -12,7 +12,7 @@ from hubfleet.ledger.roster import MAX_PEER_ID, PeerId
 from hubfleet.overlay.plan import CandidateDelta, CandidateProgress, merge_progress
 from hubfleet.transport.channel import Message
 
-FLAG_BIT_COUNT = 10
+FLAG_BIT_COUNT = 11
 
 
 class Flag(enum.IntEnum):
@@ -28,6 +28,7 @@ class Flag(enum.IntEnum):
     UPLOADING = 128  # It sends an unsettled batch to the hubs, or has sent one.
     ACCEPTING = 256  # It can vote in this ballot, although its promise may not be durable yet.
     CURRENT = 512  # One of its pending updates has the latest round as its base.
+    TRAINING = 1024  # It trains on the latest round, in time for the close, while an older update is pending.
 
 
 def select_flagged(entries: tuple[int, ...], flag: Flag) -> int:
@@ -91,6 +92,8 @@ class Heartbeat(Message, frozen=True):
     """With has_quorum, the time since the previous round committed."""
     lost_peers: bytes | None = None
     """Bitmap of the latest record's live_peers that no longer respond. Set once in SEARCH_HEARTBEATS."""
+    flush_milliseconds: int | None = None
+    """The time until the relays stop waiting for peers that are still training, once it is known."""
     check_count: int = 0
     """The liveness checks of this ballot after its first heartbeat. Each is flooded, and answered at once."""
     backoff: Annotated[float, msgspec.Meta(ge=1, le=16)] = 1.0

@@ -44,7 +44,7 @@ class Voter:
         slow_shard_owners: Mapping[int, tuple[int, int]],
         has_slow_uplink: Callable[[], bool],
     ) -> None:
-        self.is_contributing: Callable[[], bool] = lambda: False
+        self.get_contribution_flags: Callable[[], int] = lambda: 0
         self.list_notices: Callable[[], tuple[Notice, ...]] = lambda: ()
         self._context = context
         self._follower = follower
@@ -183,7 +183,7 @@ class Voter:
         has_promised = self._catch_up.is_voter and self._has_promised(heartbeat)
         flags = (
             Flag.HEALTHY * is_healthy
-            | Flag.CONTRIBUTING * (is_healthy and self.is_contributing())
+            | (self.get_contribution_flags() if is_healthy else 0)
             | Flag.PENDING * (is_healthy and bool(self._list_pending_rounds()))
             | Flag.CURRENT * (is_healthy and heartbeat.round - 1 in self._list_pending_rounds())
             | Flag.UPLOADING * self._is_uploading()

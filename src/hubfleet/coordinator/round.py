@@ -41,6 +41,7 @@ from hubfleet.codec.error_bounds import encode_error_bounds
 from hubfleet.consensus.liveness import FreshSet, LivenessTracker
 from hubfleet.consensus.messages import Flag, Heartbeat, HeartbeatResponse, select_flagged
 from hubfleet.consensus.paxos import Ballot, PromiseTally
+from hubfleet.coordinator.arrivals import ArrivalTracker
 from hubfleet.coordinator.hub_assignment import ExtendHubs, HubAssignment
 from hubfleet.coordinator.round_content import RoundContent
 from hubfleet.coordinator.round_timing import RoundTiming
@@ -152,7 +153,7 @@ class Round:
         """Bitmap of the peers in _shard_maps."""
         self._upload_times: list[float] = []
         """Sorted."""
-        self._on_time = ledger.expected_peers
+        self._arrivals = ArrivalTracker(timing, self.liveness, now)
         self._content: RoundContent | None = None
         """Of the latest close."""
         self._input_ids: frozenset[bytes] | None = None
@@ -475,13 +476,7 @@ class Round:
         return stragglers
 
     def get_awaited_peers(self, now: float) -> int:
-        """Return the bitmap of the peers without whose update the round does not close before its close time."""
-        awaited = self.liveness.get_contributing(now) & self._on_time & ~self._get_arrived_peers()
-        return awaited | self.admission.returned_peers & self.liveness.get_live_peers(now)
-
-    def _get_arrived_peers(self) -> int:
-        """Return the bitmap of the contributors, except those whose update for this round is still on its way."""
-        return self.admission.contributors & (self.admission.current_contributors | ~self.liveness.current)
+        return self._arrivals.get_awaited_peers(self.admission, now)
 
     def _get_close_time(self) -> float:
         return self._timing.get_close_time(self.assignment.hubs)
@@ -502,21 +497,18 @@ class Round:
         )
 
     def _should_close(self, now: float) -> bool:
-        timing, admission = self._timing, self.admission
-        if now < max(timing.open_time, self._start_time) + self._settings.failure_timeout:
-            # A peer that returns later may contribute, but the others do not wait for it.
-            self._on_time |= self.liveness.get_contributing(now)
+        timing, admission, arrivals, hubs = self._timing, self.admission, self._arrivals, self.assignment.hubs
+        arrivals.advance(admission, self.assignment.is_liveness_check_over(now), now)
         if self._is_candidate_finishing(now) and not self._has_all_inputs():
             return False
-        missing_count = (
-            self.liveness.pending & self.liveness.get_live_peers(now) & ~self._get_arrived_peers()
-        ).bit_count()
+        missing_count = arrivals.count_in_transit(admission, now)
         arrived_count = admission.contributors.bit_count()
         missing_ratio = missing_count / arrived_count if arrived_count else math.inf if missing_count else 0.0
         is_quorum_resending = bool(self._late_failover_count) and (
             arrived_count < self._roster.quorum_size <= arrived_count + missing_count
         )
-        if now >= timing.get_close_time(self.assignment.hubs, missing_ratio, is_quorum_resending):
+        due_time = arrivals.get_close_time(admission, hubs, now)
+        if now >= timing.get_close_time(hubs, missing_ratio, is_quorum_resending, due_time):
             return True
         is_due = now >= timing.open_time and self.assignment.is_liveness_check_over(now)
         is_complete = arrived_count > 0 and is_due and not self.get_awaited_peers(now)
@@ -703,6 +695,7 @@ class Round:
         )
         is_due = is_stepping_down or now >= self._next_heartbeat_time - 0.002
         is_due |= has_pending_quorum and not (last and last.has_pending_quorum)
+        flush_time = self._arrivals.flush_time
         if (
             last
             and not is_due
@@ -736,5 +729,8 @@ class Round:
             late_failover_count=self._late_failover_count,
             check_count=self.liveness.check_count,
             commit_milliseconds=math.floor(1000 * max(0.0, now - self._timing.commit_time)),
+            flush_milliseconds=round(_convert_to_milliseconds(flush_time - now))
+            if flush_time < math.inf
+            else None,
         )
         self._actions.append(self._heartbeat)

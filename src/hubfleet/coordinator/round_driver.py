@@ -188,8 +188,12 @@ class RoundDriver:
                 decode_bitmap(heartbeat.separated_peers),
                 decode_bitmap(heartbeat.excluded_peers),
             )
+            now, flush_milliseconds = follower.heartbeat_time, heartbeat.flush_milliseconds
             self._components.current_plan.publish(
-                plan, follower.heartbeat_time + heartbeat.left_milliseconds / 1000
+                plan,
+                deadline=now + heartbeat.left_milliseconds / 1000,
+                open_time=now - heartbeat.open_milliseconds / 1000,
+                flush_time=math.inf if flush_milliseconds is None else now + flush_milliseconds / 1000,
             )
         self._components.elevator.add_penalty(decode_bitmap(heartbeat.slow_peers))
         site = self._context.roster.by_id[heartbeat.coordinator].site

@@ -64,14 +64,18 @@ class RoundTiming:
         return min(max(0.0, self.commit_time + COMMIT_INTERVAL_SECONDS - now), COMMIT_INTERVAL_SECONDS)
 
     def get_close_time(
-        self, hubs: Sequence[int], missing_ratio: float = 0.0, is_quorum_resending: bool = False
+        self,
+        hubs: Sequence[int],
+        missing_ratio: float = 0.0,
+        is_quorum_resending: bool = False,
+        due_time: float = math.inf,
     ) -> float:
         """Return the end of the collect timeout, or the latest of the times that closing then would waste.
 
         missing_ratio is the number of updates that are still on their way, per update that has arrived. Closing
         delays the former by a dissemination, and waiting delays the latter, so the wait ends when both cost the
         same. is_quorum_resending says that a failover has left the round without the updates of a quorum, so it
-        reserves no time for a further failover.
+        reserves no time for a further failover. due_time ends the collect timeout early, after a flush.
         """
         settings, dissemination_seconds = (
             self.settings,
@@ -95,7 +99,7 @@ class RoundTiming:
         extended_time = max(
             self.plan_time + resend_seconds, max(self.submit_time, self.plan_time) + wait_seconds
         )
-        return min(max(timeout_time, min(extended_time, close_limit)), self.early_close_time)
+        return min(max(min(timeout_time, due_time), min(extended_time, close_limit)), self.early_close_time)
 
     def _get_limits(self, hubs: Sequence[int], is_empty: bool) -> tuple[float, float]:
         """Return the end of the collect timeout, and the latest close. See promise P5.

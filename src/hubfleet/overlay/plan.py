@@ -119,12 +119,21 @@ class CurrentPlan:
         self.plan: Plan | None = None
         self.deadline = math.inf
         """The monotonic time at which the round closes at the latest."""
+        self.open_time = self.flush_time = math.inf
+        """When the round opens, and when the relays stop waiting for peers that are still training."""
         self.publish_time = -math.inf
         """When a heartbeat last confirmed plan."""
         self.changed = Signal()
 
-    def publish(self, plan: Plan | None, deadline: float = math.inf) -> None:
-        self.deadline, self.publish_time = deadline, get_time()
+    def publish(
+        self,
+        plan: Plan | None,
+        deadline: float = math.inf,
+        open_time: float = math.inf,
+        flush_time: float = math.inf,
+    ) -> None:
+        self.deadline, self.open_time, self.flush_time = deadline, open_time, flush_time
+        self.publish_time = get_time()
         if plan != self.plan:
             self.plan = plan
             self.changed.notify()

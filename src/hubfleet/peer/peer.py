@@ -9,10 +9,13 @@ from typing import Literal
 
 import msgspec
 
+from hubfleet.aggregation.batch_barrier import Contribution
+from hubfleet.aggregation.flush import get_tolerance_seconds
 from hubfleet.aggregation.manifest import Metrics
 from hubfleet.aggregation.vector_store import VectorKind
 from hubfleet.codec.error_bounds import decode_error_bounds
 from hubfleet.components import PeerComponents
+from hubfleet.consensus.messages import Flag
 from hubfleet.context import PeerContext
 from hubfleet.coordinator.round_driver import RoundDriver
 from hubfleet.errors import InvalidUpdateError, NotFoundError, UnavailableError
@@ -27,6 +30,7 @@ from hubfleet.model.layout import Layout
 from hubfleet.peer.kind_check import KindCheck
 from hubfleet.peer.publisher import ModelPublisher
 from hubfleet.peer.startup import open_store
+from hubfleet.peer.training_schedule import TrainingSchedule
 from hubfleet.recovery.branch_comparison import BranchComparison
 from hubfleet.recovery.copies import RecoveryCopies
 from hubfleet.recovery.fork_monitor import ForkMonitor
@@ -47,6 +51,9 @@ from hubfleet.views import (
     TrafficView,
     UpdateView,
 )
+
+MAX_UNSETTLED_COUNT = 2
+"""A trainer waits while this many of its updates are unsettled. Two keep a slow uplink busy."""
 
 
 class Peer:
@@ -87,6 +94,7 @@ class Peer:
         self._recovery_copies = RecoveryCopies(components)
         self.bootstrap = Bootstrap(components)
         self.kind_check = KindCheck(context, components.links, self.layout)
+        self.schedule = TrainingSchedule()
         self.trainer_warning: str | None = None
         """For StatusView. The TrainingRunner sets it."""
         self.trainer_error: str | None = None
@@ -106,8 +114,8 @@ class Peer:
         )
         self._publisher = ModelPublisher(components, self._get_published, self._changed)
         components.archive.is_awaited = self._publisher.is_awaited
-        components.voter.is_contributing = self._is_contributing
-        components.batch_barrier.is_contributing = self._is_contributing_to
+        components.voter.get_contribution_flags = self._get_contribution_flags
+        components.batch_barrier.get_contribution = self._get_contribution
 
     async def run(self) -> None:
         """Run until cancelled, or raise RestartRequiredError. The other methods may be called before this one."""
@@ -180,7 +188,7 @@ class Peer:
         components = self.components
         return components.follower.has_voter_contact() or components.catch_up.is_quorum_read_recent()
 
-    def _is_contributing(self) -> bool:
+    def _get_contribution_flags(self) -> int:
         components, open_time = self.components, self.components.follower.open_time
         # A failover extends a round for resending updates, not for more training.
         is_late = open_time is not None and get_time() > open_time + self._context.settings.collect_timeout
@@ -188,25 +196,37 @@ class Peer:
             is_late or components.drain.is_active or self._skipped_round >= self._context.ledger.round
         )
         is_skipping |= not components.vector_store.can_read or components.vector_store.lacks_space()
-        return components.catch_up.is_caught_up and not (is_skipping and not components.replicator.list_own())
+        has_pending = bool(components.replicator.list_own())
+        is_contributing = components.catch_up.is_caught_up and (has_pending or not is_skipping)
+        is_training = has_pending and not is_skipping and self._is_training(self._context.ledger.round)
+        return Flag.CONTRIBUTING * is_contributing | Flag.TRAINING * is_training
 
-    def _is_contributing_to(self, base_round: int) -> bool:
-        """Return whether a relay should wait for this peer's update for base_round."""
+    def _is_training(self, base_round: int) -> bool:
+        """Return whether the schedule expects an update for base_round before the close, and none is pending."""
+        components = self.components
+        return self.schedule.is_training(base_round, components.current_plan.deadline, get_time()) and all(
+            entry.manifest.base_round != base_round for entry in components.replicator.list_own()
+        )
+
+    def _get_contribution(self, base_round: int) -> Contribution:
         components = self.components
         pending = {entry.manifest.base_round: entry for entry in components.replicator.list_own()}
         if base_round in pending:
-            return components.replicator.is_in_transit(pending[base_round])
+            is_in_transit = components.replicator.is_in_transit(pending[base_round])
+            return Contribution.IN_TRANSIT if is_in_transit else Contribution.NONE
         if base_round > self._context.ledger.round:
-            return True
+            return Contribution.TRAINING
         is_able = (
             components.catch_up.has_read_quorum
             and components.state.storage_error is None
             and not components.drain.is_active
         )
         is_able &= components.vector_store.can_read and not components.vector_store.lacks_space()
-        return (
-            is_able and not pending and self._skipped_round < base_round >= components.disseminator.held_round
+        is_next = not pending and base_round >= components.disseminator.held_round
+        is_expected = (
+            is_able and self._skipped_round < base_round and (is_next or self._is_training(base_round))
         )
+        return Contribution.TRAINING if is_expected else Contribution.NONE
 
     def get_status(self) -> StatusView:
         context, components = self._context, self.components
@@ -428,6 +448,7 @@ class Peer:
         await self._check_base_round(base_round, max_lead=0)
         self._check_base_model(base_round, base_record_hash)
         update_id = await self.components.updates.submit(base_round, sample_count, vector, metrics or {})
+        self.schedule.record_acknowledgement(base_round, get_time())
         for callback in self.acknowledgement_callbacks:
             callback(update_id, submit_time)
         return update_id
@@ -538,20 +559,36 @@ class Peer:
         return sorted(entry.manifest.updates[0].id for entry in entries)
 
     async def wait_for_training(self, after_round: int) -> int:
-        """Return the base round to train on: above after_round, once no own update is unsettled."""
+        """Return the base round to train on, above after_round, when the training should start."""
         while True:
-            await self._changed.wait_until(
-                lambda: not (self.components.replicator.list_own() or self._context.roster.is_paused)
-            )
             # The ledger settles an update before that round is held. After an update that was one round late,
             # training on the held round would make every later update late too. A site that is later still
             # is limited by its uplink, which should not idle during the download.
             is_one_round_late = self._context.ledger.round == after_round + 2
             base_round = await self.wait_for_round(after_round + (2 if is_one_round_late else 1))
-            is_blocked = self.components.replicator.list_own() or self._context.roster.is_paused
-            if not is_blocked and self._context.ledger.settled.is_open((self._context.peer_id, base_round)):
+            if (delay := self._get_training_delay(base_round)) <= 0:
+                self.schedule.record_start(base_round, get_time())
                 return base_round
-            await self._changed.wait()
+            await self._changed.wait(min(delay, self._context.heartbeat_interval))
+
+    def _get_training_delay(self, base_round: int) -> float:
+        """Return the seconds until a training on base_round should start. Each heartbeat can change them."""
+        context, follower, settings = self._context, self.components.follower, self._context.settings
+        pending_rounds = [entry.manifest.base_round for entry in self.components.replicator.list_own()]
+        is_submitted = base_round in pending_rounds or not context.ledger.settled.is_open(
+            (context.peer_id, base_round)
+        )
+        if is_submitted or len(pending_rounds) >= MAX_UNSETTLED_COUNT or context.roster.is_paused:
+            return math.inf
+        lead_seconds = self.schedule.estimate_lead_seconds(settings)
+        lead_seconds += self.components.batch_barrier.estimate_upload_seconds()
+        if lead_seconds >= settings.round_period:
+            return 0.0
+        if follower.open_time is None:  # This peer has skipped rounds, and the next heartbeat tells the time.
+            return math.inf if self.is_quorum_heard() else 0.0
+        delay = follower.open_time - lead_seconds - get_time()
+        # After a commit during the last training, its update serves this round, which a second one would delay.
+        return math.inf if pending_rounds and delay < -get_tolerance_seconds(settings) else delay
 
     async def submit_skip(self, base_round: int) -> None:
         """Check a client's base_round, and skip it. Raises InvalidUpdateError or UnavailableError."""

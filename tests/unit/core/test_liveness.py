@@ -11,8 +11,8 @@ def create_entry(peer_id, *flags):
 
 def test_each_flag_has_its_own_bitmap():
     entries = tuple(create_entry(peer_id, flag) for peer_id, flag in enumerate(Flag))
-    assert list(map(list_bits, split_entries(entries))) == [[*range(10)], [0], [1], [2]]
-    assert [list_bits(select_flagged(entries, flag)) for flag in Flag] == [[index] for index in range(10)]
+    assert list(map(list_bits, split_entries(entries))) == [[*range(11)], [0], [1], [2]]
+    assert [list_bits(select_flagged(entries, flag)) for flag in Flag] == [[index] for index in range(11)]
 
 
 def test_later_entry_of_a_merged_response_clears_health_but_not_a_promise_or_vote():

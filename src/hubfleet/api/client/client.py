@@ -27,6 +27,7 @@ from hubfleet.api.schema import (
     HeldUpdateList,
     HolderList,
     Status,
+    TrainingStart,
 )
 from hubfleet.errors import (
     ApiConnectionError,
@@ -102,10 +103,9 @@ class Client:
         the result is the latest model of the recovered history, whose round is lower.
         """
         deadline = _compute_deadline(timeout)
-        is_continuation = self._returned_round is not None and min_round == self._returned_round + 1
 
         def fetch_latest_model() -> Model:
-            status = self._wait_for_round(min_round, deadline, timeout, is_continuation)
+            status = self._wait_for_round(min_round, deadline, timeout, min_round - 1 == self._returned_round)
             assert status.round is not None and status.model_hash is not None
             try:
                 model_file, config = self._download_model(status.round, status.model_hash, deadline)
@@ -119,6 +119,29 @@ class Client:
             return _retry_until(deadline, fetch_latest_model)
         except UnavailableError as error:
             raise TimeoutError(f"the model did not arrive within {timeout} s: {error}") from None
+
+    def wait_for_training(self, min_round: int = 0, timeout: float | None = None) -> Model:
+        """Return as wait_for_model does, but only when a training must start to end as the next round opens.
+
+        The peer measures the time from here to the acknowledgement of the update.
+        """
+        deadline = _compute_deadline(timeout)
+
+        def poll_start() -> int | None:
+            status = self._wait_for_round(min_round, deadline, timeout, min_round - 1 == self._returned_round)
+            target = f"/v1/training?min_round={status.round}&wait={self._get_poll_seconds(deadline):.3f}"
+            response = self._send_request("POST", target, None, deadline)
+            return self._decode_response(response, TrainingStart).base_round
+
+        with suppress(UnavailableError):
+            while (base_round := _retry_until(deadline, poll_start)) is None and time.monotonic() < deadline:
+                pass
+            if base_round is not None:
+                return self.wait_for_model(base_round, max(0.0, deadline - time.monotonic()))
+        raise TimeoutError(f"no training on round {min_round} or later was due within {timeout} s")
+
+    def _get_poll_seconds(self, deadline: float) -> float:
+        return min(_LONG_POLL_SECONDS, self._request_timeout / 2, max(0, deadline - time.monotonic()))
 
     def _download_model(self, round_number: int, model_hash: str, deadline: float) -> tuple[Buffer, Config]:
         """The peer verifies what it sends. SHA-256 costs several copies, so only a remote peer's is checked."""
@@ -147,7 +170,7 @@ class Client:
             # A long poll does not end when the round decreases, so it needs a peer that still has min_round - 1.
             status = self._get_json("/v1/status", Status, deadline) if is_continuation else None
             if status is None or status.round == min_round - 1:
-                wait = min(_LONG_POLL_SECONDS, self._request_timeout / 2, max(0, deadline - time.monotonic()))
+                wait = self._get_poll_seconds(deadline)
                 status = self._get_json(f"/v1/status?min_round={min_round}&wait={wait:.3f}", Status, deadline)
             elif status.round is not None and status.state == "active" and status.is_voter:
                 return status  # Under promise P4, only a recovery lowers the round of such a peer.

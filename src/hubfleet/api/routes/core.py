@@ -2,7 +2,7 @@
 
 import asyncio
 import json
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager, suppress
 
 from aiohttp import web
@@ -29,13 +29,14 @@ from hubfleet.api.schema import (
     HolderList,
     Restoration,
     Status,
+    TrainingStart,
 )
 from hubfleet.errors import InvalidUpdateError, NotFoundError, UnavailableError
 from hubfleet.ledger.record import MAX_SAMPLE_COUNT
 from hubfleet.model.recycling import allocate_small_pages
 from hubfleet.peer.peer import Peer
 
-LONG_POLL_PATH = "/v1/status"
+LONG_POLL_PATHS = frozenset({"/v1/status", "/v1/training"})
 PUBLIC_PATHS = frozenset({"/v1/status", "/metrics"})
 MAX_CONCURRENT_BODIES = 4
 """Of updates being received, and separately of this peer's own models being sent."""
@@ -79,6 +80,7 @@ class Routes:
             web.get("/v1/rounds/{round}/symbols", self.get_symbols),
             web.post("/v1/rounds/{round}/restore", self.restore_round),
             web.post("/v1/updates", self.submit_update),
+            web.post("/v1/training", self.start_training),
             web.post("/v1/skips", self.skip_round),
             web.get("/v1/updates", self.list_held_updates),
             web.get("/v1/updates/{update_id}", self.get_update),
@@ -86,14 +88,8 @@ class Routes:
         ]
 
     async def get_status(self, request: web.Request) -> web.Response:
-        query = read_query(request, ("min_round", "wait"))
-        if query:
-            min_round = parse_integer(
-                "min_round", query.get("min_round", "0"), 0, MAX_ROUND_NUMBER, BadRequestError
-            )
-            with suppress(TimeoutError):
-                async with asyncio.timeout(parse_wait_seconds(query.get("wait", "30"))):
-                    await self._peer.wait_for_round(min_round)
+        if request.query:
+            await _run_long_poll(request, self._peer.wait_for_round)
         write_error = self._peer.components.context.write_failures.get_error()
         return create_json_response(
             Status.from_view(self._peer.get_status(), self._peer.trainer_error, write_error)
@@ -177,6 +173,12 @@ class Routes:
                 f"round {round_number} has replaced the model of base_round {base_round}, and {error}"
             ) from None
 
+    async def start_training(self, request: web.Request) -> web.Response:
+        base_round = await _run_long_poll(
+            request, lambda min_round: self._peer.wait_for_training(min_round - 1)
+        )
+        return create_json_response(TrainingStart(base_round))
+
     async def skip_round(self, request: web.Request) -> web.Response:
         await self._peer.submit_skip(_parse_base_round(read_query(request, ("base_round",))))
         return web.Response(status=204)
@@ -209,6 +211,16 @@ class Routes:
             size += len(chunk)
             chunk = await _read_chunk(request, slot)
         return body[:size]
+
+
+async def _run_long_poll(request: web.Request, wait_for_round: Callable[[int], Awaitable[int]]) -> int | None:
+    """Return wait_for_round(min_round), or None after the request's wait."""
+    query = read_query(request, ("min_round", "wait"))
+    min_round = parse_integer("min_round", query.get("min_round", "0"), 0, MAX_ROUND_NUMBER, BadRequestError)
+    with suppress(TimeoutError):
+        async with asyncio.timeout(parse_wait_seconds(query.get("wait", "30"))):
+            return await wait_for_round(min_round)
+    return None
 
 
 async def _read_chunk(request: web.Request, slot: Slot) -> bytes:

@@ -1,0 +1,83 @@
+"""Whose updates a ballot still waits for, and when it stops waiting for the last few. No I/O.
+
+A peer is training until it hands in an update or skips the round, and its update is then in transit until the
+coordinator accepts it. Once only stragglers are training, the plan has a flush time, at which the relays stop
+waiting for them. Their updates, and the uploads that the stated rates do not explain, continue into the next round.
+"""
+
+import math
+from collections.abc import Sequence
+
+from hubfleet.aggregation.admission import BatchAdmission
+from hubfleet.aggregation.flush import count_stragglers, get_tolerance_seconds
+from hubfleet.consensus.liveness import LivenessTracker
+from hubfleet.coordinator.round_timing import RoundTiming
+
+GRACE_START_SHARE = 0.25
+"""The grace is as long as the training peers took to fall from this share of the live ones to the stragglers."""
+UPLOAD_MARGIN = 1.25
+
+
+class ArrivalTracker:
+    def __init__(self, timing: RoundTiming, liveness: LivenessTracker, now: float) -> None:
+        self.flush_time = math.inf
+        """Infinite while more than the stragglers are training."""
+        self._timing = timing
+        self._liveness = liveness
+        self._start_time = now
+        self._on_time = timing.ledger.expected_peers
+        self._grace_start_time = now
+        self._grace_end_time = math.inf
+        rates = sorted(member.uplink_bytes_per_second for member in timing.ledger.roster.members)
+        self._uplink_bytes_per_second = rates[count_stragglers(len(rates))]
+
+    def _get_arrived_peers(self, admission: BatchAdmission) -> int:
+        """Return the bitmap of the contributors, except those whose update for this round is still to come."""
+        liveness = self._liveness
+        unfinished = (liveness.current | liveness.training) & ~admission.current_contributors
+        return admission.contributors & ~unfinished
+
+    def get_awaited_peers(self, admission: BatchAdmission, now: float) -> int:
+        """Return the bitmap of the peers without whose update the round does not close before its close time."""
+        awaited = self._liveness.get_contributing(now) & self._on_time & ~self._get_arrived_peers(admission)
+        return awaited | admission.returned_peers & self._liveness.get_live_peers(now)
+
+    def count_in_transit(self, admission: BatchAdmission, now: float) -> int:
+        liveness = self._liveness
+        submitted = liveness.pending & ~(liveness.training & admission.contributors)
+        return (submitted & liveness.get_live_peers(now) & ~self._get_arrived_peers(admission)).bit_count()
+
+    def advance(self, admission: BatchAdmission, is_liveness_check_over: bool, now: float) -> None:
+        timing, liveness = self._timing, self._liveness
+        if now < max(timing.open_time, self._start_time) + timing.settings.failure_timeout:
+            # A peer that returns later may contribute, but the others do not wait for it.
+            self._on_time |= liveness.get_contributing(now)
+        training = self.get_awaited_peers(admission, now) & (liveness.training | ~liveness.pending)
+        training_count, live_count = training.bit_count(), liveness.get_live_peers(now).bit_count()
+        if training_count > GRACE_START_SHARE * live_count:
+            self._grace_start_time = now
+        if training_count > count_stragglers(live_count) or not is_liveness_check_over:
+            self.flush_time = self._grace_end_time = math.inf
+            return
+        self._grace_end_time = min(self._grace_end_time, 2 * now - self._grace_start_time)
+        tolerance_time = timing.open_time + get_tolerance_seconds(timing.settings)
+        flush_time = max(self._grace_end_time, tolerance_time) if training_count else now
+        self.flush_time = min(self.flush_time, flush_time)
+
+    def get_close_time(self, admission: BatchAdmission, hubs: Sequence[int], now: float) -> float:
+        """Return when the round stops waiting for the updates in transit, or infinity if it waits for all."""
+        timing, arrived_count = self._timing, admission.contributors.bit_count()
+        straggler_count = count_stragglers(self._liveness.get_live_peers(now).bit_count())
+        if not (straggler_count and arrived_count) or self.flush_time == math.inf:
+            return math.inf
+        size = sum(admission.accepted[0].chunk_sizes) or timing.vector_size
+        link_seconds = size / self._uplink_bytes_per_second
+        intake_seconds = timing.ledger.roster.estimate_intake_seconds(hubs, size)
+        # A site starts its upload before the opening if the period leaves the time.
+        early_seconds = min(link_seconds, max(0.0, timing.open_time - timing.commit_time))
+        upload_seconds = UPLOAD_MARGIN * max(link_seconds, intake_seconds) - early_seconds
+        # Closing delays each further update by a round, and waiting delays those that have arrived.
+        excess_ratio = (self.count_in_transit(admission, now) - straggler_count) / arrived_count
+        round_seconds = max(timing.settings.round_period, now - timing.commit_time)
+        wait_seconds = max(timing.settings.request_timeout + upload_seconds, excess_ratio * round_seconds)
+        return max(self.flush_time, timing.open_time) + wait_seconds
