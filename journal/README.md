@@ -157,6 +157,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Peers that restarted with space for fewer than 9 rounds kept the archive full](restart-below-the-working-space.md)
 - [SIGTERM did not end a peer whose disk hung](sigterm-behind-a-hung-read.md)
 - [Pins, config, the pause and signing keys](model-pins.md)
+- [Replacing the model of a running fleet](model-replacement.md)
 - [Retention as a setting](retention-setting.md)
 - [The stable path](stable-path.md)
 - [The working space was counted in model files and bytes](working-space-units.md)
@@ -322,6 +323,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A faulty metric in small batches](faulty-metric-in-small-batches.md)
 - [A metric name of 65 characters refused every update](long-metric-names.md)
 - [A NaN loss stopped a Flower client from training](flower-nan-loss.md)
+- [Flower apps](flower-apps.md)
 - [A NaN metric ended the documented loop](nan-metric-ended-the-loop.md)
 - [A peer in an unusual environment](process-environment.md)
 - [A trainer's child in another process group survived its timeout](trainer-child-in-another-group.md)
