@@ -1,5 +1,7 @@
 """Converts runs of consecutive chunks between their values and their encoding. No I/O."""
 
+import math
+import statistics
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
@@ -127,12 +129,12 @@ class VectorCodec:
         return total
 
 
-def choose_site_step_ratio(ledger: Ledger, sample_count: int, update_count: int) -> float:
-    """Return the step ratio with which update_count updates, with sample_count samples in all, leave their site."""
+def choose_site_step_ratio(ledger: Ledger, sample_counts: Sequence[int]) -> float:
+    """Return the step ratio with which the mean of updates with sample_counts leaves its site."""
     roster, history = ledger.roster, ledger.record.size_history
     capped = decode_bitmap(history.capped_peers)
     counts = {peer: count for peer, count in enumerate(history.sample_counts) if not has_bit(capped, peer)}
-    site_counts = [sum(counts.get(peer, 0) for peer in peer_ids) for peer_ids in roster.by_site.values()]
-    if known_counts := [count for count in site_counts if count]:
-        return compute_site_step_ratio(sample_count, sum(known_counts) / len(known_counts))
-    return compute_site_step_ratio(update_count, len(roster.members) / len(roster.by_site))
+    squares = [sum(counts.get(peer, 0) ** 2 for peer in peer_ids) for peer_ids in roster.by_site.values()]
+    mean_square = statistics.fmean([item for item in squares if item] or [math.inf])
+    size_ratio = len(roster.members) / len(roster.by_site) / len(sample_counts)
+    return compute_site_step_ratio(size_ratio, mean_square / sum(count**2 for count in sample_counts))

@@ -25,9 +25,9 @@ from hubfleet.transport.pacer import MAX_REQUEST_BYTES
 MAX_BLOCK_BYTES = 32 * 2**10
 MIN_BLOCK_COUNT = 8
 USUAL_CHUNK_COUNT = 128
-MIN_CHUNK_BLOCK_COUNT = 4
+MIN_CHUNK_BLOCK_COUNT = 8
 """The codec has a fixed cost per chunk. Fewer only in a vector that would have too few chunks for its hubs."""
-MIN_CHUNK_COUNT = 32
+MIN_CHUNK_COUNT = 16
 MAX_METRIC_NAME_LENGTH = 64
 MAX_METRIC_COUNT = 64
 """Of an update, and of a round."""

@@ -12,7 +12,7 @@ This module shares no kernel with hubfleet.model, whose results it checks. See j
 
 import bisect
 import functools
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterator, Sequence
 from itertools import pairwise
 from typing import Annotated, Self
 
@@ -109,31 +109,26 @@ class ChecksumCalculator:
         smallest_products = np.where(are_float64, 2.0**-1022, 2.0**-126 * WEIGHT_SCALE)
         self._absolute_errors = 4 * smallest_products * value_counts[: self.cell_count]
 
-    def measure_values(self, arrays: Iterable[tuple[int, Array]]) -> Array:
-        """Return the cells of flat arrays of any dtype, each with its byte offset. Other values count as 0."""
-        cells, weights = np.zeros((self.cell_count, 2)), _generate_weights()
-        for offset, values in arrays:
-            index = 0
-            while index < len(values):
+    def _iterate_blocks(self, offset: int, data: Buffer) -> Iterator[tuple[int, Array, Array]]:
+        """Yield the cell, a float64 copy of the values, and the weights of each block of data, a range from offset."""
+        weights = _generate_weights()
+        for values in self.layout.split_range(offset, data):
+            while len(values):
                 run = bisect.bisect_right(self._run_offsets, offset) - 1
-                value_size = 8 if offset < self.layout.float64_size else 4
-                run_length = (self._run_offsets[run + 1] - offset) // value_size
-                count = min(len(values) - index, run_length, WEIGHT_PERIOD)
-                first_weight = offset // value_size % WEIGHT_PERIOD
-                # BLAS is avoided, since its results depend on the processor, and records contain them.
-                with np.errstate(all="ignore"):
-                    products = values[index : index + count].astype(np.float64)
-                    products *= weights[first_weight : first_weight + count]
-                    cells[self._run_cells[run]] += products.sum(), np.abs(products, out=products).sum()
-                index, offset = index + count, offset + count * value_size
-        return cells
+                run_length = (self._run_offsets[run + 1] - offset) // values.itemsize
+                count = min(len(values), run_length, WEIGHT_PERIOD)
+                first = offset // values.itemsize % WEIGHT_PERIOD
+                yield self._run_cells[run], values[:count].astype(np.float64), weights[first : first + count]
+                values, offset = values[count:], offset + count * values.itemsize
 
     def measure_range(self, offset: int, data: Buffer) -> Array:
         """Return the cells of data, the range of a vector from offset. The cells of its pieces add up to them."""
-        float64_section, float32_section = self.layout.split_range(offset, data)
-        return self.measure_values(
-            [(offset, float64_section), (offset + float64_section.nbytes, float32_section)]
-        )
+        cells = np.zeros((self.cell_count, 2))
+        with np.errstate(all="ignore"):
+            for cell, products, weights in self._iterate_blocks(offset, data):
+                products *= weights  # The results of BLAS depend on the processor, and ids cover these.
+                cells[cell] += products.sum(), np.abs(products, out=products).sum()
+        return cells
 
     def compute_checksum(self, vector: Buffer) -> Checksum:
         return Checksum.from_cells(self.measure_range(0, vector))
@@ -155,5 +150,9 @@ class ChecksumCalculator:
     def find_wrong_offsets(self, checksum: Checksum, offset: int, data: Buffer) -> set[int]:
         """Return the offsets of the chunks that do not match checksum. data has whole chunks, from offset."""
         is_inside = (offset <= self._range_offsets) & (self._range_offsets < offset + len(data))
-        errors = np.abs(self.measure_range(offset, data)[:, 0] - checksum.cells[:, 0])
+        projections = np.zeros(self.cell_count)
+        with np.errstate(all="ignore"):
+            for cell, values, weights in self._iterate_blocks(offset, data):
+                projections[cell] += values @ weights
+        errors = np.abs(projections - checksum.cells[:, 0])
         return set(self._range_offsets[is_inside & ~(errors <= self.compute_tolerances(checksum))].tolist())

@@ -10,6 +10,7 @@ A piece is the part of one tensor in one chunk. It is all-zero, raw or rounded. 
 Decoding depends only on the tensors' boundaries and on chunk_size. It is exact, so every peer gets the same bytes.
 """
 
+import functools
 import struct
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -55,23 +56,27 @@ class ChunkCodec:
         self._starts = np.array([extent.start for extent in ranges.values()], np.int64)
         self._rounded_indices = np.array([indices.get(name, -1) for name in ranges], np.int32)
         self._are_copies = np.array([name in layout.tied_copies for name in ranges], bool)
+        self._list_pieces = functools.cache(self._find_pieces)
 
-    def _list_pieces(self, index: int) -> tuple[slice, Array]:
+    def _find_pieces(self, index: int) -> tuple[slice, list[int]]:
         """Return the tensors of a chunk, and the offsets in it of their pieces and of its end."""
         start, stop = index * self.chunk_size, min((index + 1) * self.chunk_size, self.layout.vector_size)
         if not 0 <= start < stop:
             raise CorruptChunkError(f"a vector of {self.layout.vector_size} bytes has no chunk {index}")
         first, last = np.searchsorted(self._starts, [start + 1, stop]).tolist()
-        return slice(first - 1, last), np.concatenate([[start], self._starts[first:last], [stop]]) - start
+        return slice(first - 1, last), [0, *(self._starts[first:last] - start).tolist(), stop - start]
 
-    def _get_values(self, index: int, data: Array, bounds: Array, piece: int) -> Array:
-        is_float64 = index * self.chunk_size + bounds[piece] < self.layout.float64_size
-        return data[bounds[piece] : bounds[piece + 1]].view("<f8" if is_float64 else "<f4")
+    def _get_values(self, index: int, data: Buffer, start: int, stop: int) -> Array:
+        dtype = np.dtype("<f8" if index * self.chunk_size + start < self.layout.float64_size else "<f4")
+        return np.frombuffer(data, dtype, (stop - start) // dtype.itemsize, start)
 
-    def _find_nonzero_pieces(self, index: int, values: Buffer, bounds: Array) -> Array:
+    def _find_nonzero_pieces(self, index: int, values: Buffer, bounds: list[int]) -> Array:
+        words, indices = np.frombuffer(values, "<u4"), np.array(bounds[:-1]) // 4
+        if (words[indices] << 1).all():  # The first value of each piece decides, unless it is 0.
+            return np.ones(len(indices), bool)
         float64_section, float32_section = self.layout.split_range(index * self.chunk_size, values)
         is_nonzero = np.concatenate([(float64_section != 0).repeat(2), float32_section != 0])
-        return np.logical_or.reduceat(is_nonzero, bounds[:-1] // 4)
+        return np.logical_or.reduceat(is_nonzero, indices)
 
     def encode(
         self,
@@ -90,11 +95,11 @@ class ChunkCodec:
         is_kept = self._find_nonzero_pieces(index, values, bounds)
         is_cleared = is_kept & self._are_copies[tensors] & clears_tied_copies
         table = np.where(is_kept & ~is_cleared, _RAW, _ZERO).astype("<u2")
-        source, variances = np.frombuffer(values, np.uint8), np.zeros(len(self.rounded_tensor_names))
+        source, variances = memoryview(values), np.zeros(len(self.rounded_tensor_names))
         steps: dict[int, float] = {}
         if rounding:
             for piece in np.flatnonzero((table == _RAW) & (self._rounded_indices[tensors] >= 0)).tolist():
-                inputs = self._get_values(index, source, bounds, piece)
+                inputs = self._get_values(index, source, *bounds[piece : piece + 2])
                 if step := quantization.choose_step(inputs, rounding.step_ratio):
                     steps[piece], table[piece] = step, np.float32(step).view(np.uint32) >> 16
         if (table == _RAW).all():
@@ -102,21 +107,26 @@ class ChunkCodec:
         if not table.any():
             return EncodedChunk(b"", bytes(len(values)), variances)
 
-        raw_runs = [source[run] for run in _iterate_runs(table == _RAW, bounds)]
-        output, encoded_codes = _assemble_raw_values(table, bounds, raw_runs), b""
+        runs = list(_iterate_runs(table.tolist(), bounds))
+        raw_runs = [source[start:stop] for kind, start, stop in runs if kind == _RAW]
+        output, encoded_codes = _assemble_raw_values(runs, raw_values := b"".join(raw_runs)), b""
         if rounding and steps:
-            rng = np.random.default_rng([int.from_bytes(compute_digest(rounding.seed)), index])
-            codes = []
+            rng = np.random.Generator(np.random.SFC64([int.from_bytes(compute_digest(rounding.seed)), index]))
+            codes, code_count = np.empty(len(values) // 4, np.int16), 0
             for piece, step in steps.items():
-                inputs, outputs = (self._get_values(index, item, bounds, piece) for item in (source, output))
-                codes.append(np.empty(len(inputs), np.int16))
-                variance = quantization.round_values(inputs, step, rng, codes[-1], outputs)
-                variances[self._rounded_indices[tensors][piece]] = variance
-            encoded_codes = entropy.encode_codes(np.concatenate(codes))
+                inputs, outputs = (
+                    self._get_values(index, item, *bounds[piece : piece + 2]) for item in (source, output)
+                )
+                variance = quantization.round_values(inputs, step, rng, codes[code_count:], outputs)
+                variances[self._rounded_indices[tensors][piece]], code_count = (
+                    variance,
+                    code_count + len(inputs),
+                )
+            encoded_codes = entropy.encode_codes(codes[:code_count])
         frame = entropy.compress_frame(table.tobytes())
         header = _HEADER.pack(len(frame), len(encoded_codes))
-        data = b"".join([header, frame, encoded_codes, *(run.data for run in raw_runs)])
-        return EncodedChunk(data if len(data) < len(values) else output.data, output.data, variances)
+        data = b"".join([header, frame, encoded_codes, raw_values])
+        return EncodedChunk(data if len(data) < len(values) else output, output, variances)
 
     def decode(self, index: int, data: Buffer) -> Buffer:
         """Return the values of a chunk. Raises CorruptChunkError. Only a raw value can be a NaN or an infinity."""
@@ -128,33 +138,30 @@ class ChunkCodec:
         if not _HEADER.size < len(data) < bounds[-1]:
             raise CorruptChunkError(f"chunk {index} of {bounds[-1]} bytes has an encoding of {len(data)}")
         try:
-            return self._decode_pieces(index, memoryview(data), bounds).data
+            return self._decode_pieces(index, memoryview(data), bounds)
         except ValueError as error:
             raise CorruptChunkError(f"chunk {index} is corrupt: {error}") from error
 
-    def _decode_pieces(self, index: int, data: memoryview, bounds: Array) -> Array:
+    def _decode_pieces(self, index: int, data: memoryview, bounds: list[int]) -> Buffer:
         frame_size, code_size = _HEADER.unpack_from(data)
         frame_end = _HEADER.size + frame_size
-        table = np.frombuffer(
-            entropy.decompress_frame(data[_HEADER.size : frame_end], 2 * len(bounds[1:])), "<u2"
-        )
-        raw_values, raw_sizes = (
-            np.frombuffer(data[frame_end + code_size :], np.uint8),
-            np.diff(bounds)[table == _RAW],
-        )
-        if frame_end + code_size + raw_sizes.sum() != len(data):
-            raise ValueError(f"its raw pieces have {len(raw_values)} bytes, expected {raw_sizes.sum()}")
-        run_sizes = [run.stop - run.start for run in _iterate_runs(table == _RAW, bounds)]
-        output = _assemble_raw_values(
-            table, bounds, np.split(raw_values, np.cumsum(run_sizes, dtype=int))[:-1]
-        )
-        pieces = np.flatnonzero((table != _ZERO) & (table != _RAW)).tolist()
+        table = entropy.decompress_frame(data[_HEADER.size : frame_end], 2 * (len(bounds) - 1))
+        runs = list(_iterate_runs(np.frombuffer(table, "<u2").tolist(), bounds))
+        raw_values = data[frame_end + code_size :]
+        raw_size = sum(stop - start for kind, start, stop in runs if kind == _RAW)
+        if frame_end + code_size + raw_size != len(data):
+            raise ValueError(f"its raw pieces have {len(raw_values)} bytes, expected {raw_size}")
+        output = _assemble_raw_values(runs, raw_values)
+        pieces = [
+            (kind, self._get_values(index, output, start, stop))
+            for kind, start, stop in runs
+            if kind not in (_ZERO, _RAW)
+        ]
         if pieces:
-            outputs = [self._get_values(index, output, bounds, piece) for piece in pieces]
-            codes = entropy.decode_codes(data[frame_end : frame_end + code_size], sum(map(len, outputs)))
-            for step, values in zip(
-                (table[pieces].astype(np.uint32) << 16).view(np.float32), outputs, strict=True
-            ):
+            code_count = sum(len(values) for _, values in pieces)
+            codes = entropy.decode_codes(data[frame_end : frame_end + code_size], code_count)
+            for kind, values in pieces:
+                (step,) = struct.unpack("<f", (kind << 16).to_bytes(4, "little"))
                 if not quantization.MIN_STEP <= step <= quantization.MAX_STEP:
                     raise ValueError(f"the step {step:g} is out of range")
                 quantization.scale_codes(codes[: len(values)], step, values)
@@ -162,18 +169,21 @@ class ChunkCodec:
         return output
 
 
-def _iterate_runs(is_selected: Array, bounds: Array) -> Iterator[slice]:
-    """Yield the bytes of each longest run of selected pieces."""
-    padded = np.concatenate([[False], is_selected, [False]])
-    offsets = bounds[padded[1:] != padded[:-1]].tolist()
-    return map(slice, offsets[::2], offsets[1::2])
+def _iterate_runs(table: list[int], bounds: list[int]) -> Iterator[tuple[int, int, int]]:
+    """Yield the uint16 and the byte range of each rounded piece, and of each longest run of zero or of raw ones."""
+    start = 0
+    for kind, next_kind, stop in zip(table, [*table[1:], None], bounds[1:], strict=True):
+        if kind != next_kind or kind not in (_ZERO, _RAW):
+            yield kind, start, stop
+            start = stop
 
 
-def _assemble_raw_values(table: Array, bounds: Array, raw_runs: list[Array]) -> Array:
+def _assemble_raw_values(runs: list[tuple[int, int, int]], raw_values: Buffer) -> memoryview:
     """Return the bytes of a chunk whose rounded pieces are still to be written."""
-    output = np.empty(bounds[-1], np.uint8)
-    for run in _iterate_runs(table == _ZERO, bounds):
-        output[run] = 0
-    for run, values in zip(_iterate_runs(table == _RAW, bounds), raw_runs, strict=True):
-        output[run] = values
-    return output
+    output, remaining = np.empty(runs[-1][2], np.uint8), np.frombuffer(raw_values, np.uint8)
+    for kind, start, stop in runs:
+        if kind == _ZERO:
+            output[start:stop] = 0
+        elif kind == _RAW:
+            output[start:stop], remaining = remaining[: stop - start], remaining[stop - start :]
+    return output.data

@@ -5,6 +5,7 @@ into 8 / bit_count equal parts, and byte i has symbol i of each. Zstandard then 
 """
 
 import struct
+import threading
 
 import numpy as np
 import zstandard
@@ -23,9 +24,19 @@ _PARAMETERS = zstandard.ZstdCompressionParameters(
 """Matches among random symbols cost time and bytes, so these find little but runs."""
 
 
+class _Contexts(threading.local):
+    """A Zstandard context is not thread-safe, and takes longer to create than a small frame to process."""
+
+    def __init__(self) -> None:
+        self.compressor = zstandard.ZstdCompressor(compression_params=_PARAMETERS)
+        self.decompressor = zstandard.ZstdDecompressor()
+
+
+_contexts = _Contexts()
+
+
 def compress_frame(data: Buffer) -> bytes:
-    # A compressor is not thread-safe.
-    return zstandard.ZstdCompressor(compression_params=_PARAMETERS).compress(data)
+    return _contexts.compressor.compress(data)
 
 
 def decompress_frame(frame: Buffer, size: int) -> bytes:
@@ -33,7 +44,7 @@ def decompress_frame(frame: Buffer, size: int) -> bytes:
     try:
         if (stated_size := zstandard.frame_content_size(frame)) != size:
             raise ValueError(f"a frame states {stated_size} bytes, expected {size}")
-        return zstandard.ZstdDecompressor().decompress(frame, allow_extra_data=False)
+        return _contexts.decompressor.decompress(frame, allow_extra_data=False)
     except zstandard.ZstdError as error:
         raise ValueError(f"a frame is corrupt: {error}") from error
 

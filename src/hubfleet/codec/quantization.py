@@ -14,7 +14,7 @@ from hubfleet.model.header import Array
 
 UPDATE_STEP_RATIO = 0.25
 SITE_STEP_RATIO = 1.0
-"""For a site with the mean share of the samples."""
+"""For a site of the mean size."""
 MAX_SITE_STEP_RATIO = 2.0
 """A late batch can be alone in its round, and its error is then that of the round."""
 CHANGE_STEP_RATIO = 0.5
@@ -37,9 +37,13 @@ class Rounding(NamedTuple):
     """Must differ between the roundings that a sum combines, or their errors are correlated."""
 
 
-def compute_site_step_ratio(sample_count: int, mean_sample_count: float) -> float:
-    """Return a ratio with which each site adds the same error to the round, so that small sites send few bits."""
-    ratio = SITE_STEP_RATIO * mean_sample_count / sample_count
+def compute_site_step_ratio(size_ratio: float, sample_ratio: float) -> float:
+    """Return a step ratio with which each site adds the same error to the round, so that small sites send few bits.
+
+    The arguments are those of the mean site over those of this batch: the number of updates, and the sum of the squared
+    sample counts. The second comes from earlier rounds, so it only keeps a heavy batch from a coarse step.
+    """
+    ratio = SITE_STEP_RATIO * math.sqrt(min(size_ratio, max(1.0, sample_ratio)))
     return min(max(ratio, UPDATE_STEP_RATIO), MAX_SITE_STEP_RATIO)
 
 

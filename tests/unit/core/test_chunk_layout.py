@@ -56,3 +56,25 @@ def test_chunks_outside_the_vector_are_refused(first, count):
     assert chunk_layout.get_chunks(7, 1) == range(7, 8)
     with pytest.raises(RefusedError, match="do not fit"):
         chunk_layout.get_chunks(first, count)
+
+
+@settings(derandomize=True, database=None, deadline=None)
+@given(st.integers(1, 100) | st.integers(1, 2_000_000), st.data())
+def test_blocks_of_any_encoding_cover_each_chunk_once(value_count, data):
+    raw_layout = ChunkLayout(4 * value_count)
+    sizes = [data.draw(st.sampled_from([0, size]) | st.integers(0, size)) for size in raw_layout.sizes]
+    chunk_layout, offset = raw_layout.with_sizes(sizes), 0
+    for index, size in enumerate(sizes):
+        blocks = chunk_layout.get_blocks(chunks := range(index, index + 1))
+        block_sizes = [chunk_layout.get_size(range(block, block + 1)) for block in blocks]
+        assert (chunk_layout.get_offset(blocks), sum(block_sizes)) == (offset, size)
+        assert max(block_sizes) <= raw_layout.block_size
+        assert {chunk_layout.get_covering_chunks(range(block, block + 1)) for block in blocks} == {chunks}
+        offset += size
+    assert (chunk_layout.encoded_size, chunk_layout.blocks.stop) == (offset, blocks.stop)
+
+
+@pytest.mark.parametrize("sizes", [[8] * 7, [8] * 9, [8] * 7 + [9], [2**40] * 8])
+def test_chunk_sizes_that_no_encoding_has_are_refused(sizes):
+    with pytest.raises(RefusedError, match="do not fit 8 chunks of 8 bytes"):
+        ChunkLayout(64).with_sizes(sizes)
