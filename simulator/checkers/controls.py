@@ -20,6 +20,7 @@ class ControlChecker(Checker):
         """By host and rollback_count, the oldest roster version whose pins the host may still follow."""
         self._sites: dict[Host, set[str]] = {}
         """A host that moves may follow the pin of either site."""
+        self._violations: list[str] = []
         fleet.start_callbacks.append(self._note_start)
         fleet.rename_callbacks.append(self._check_publication)
 
@@ -38,7 +39,7 @@ class ControlChecker(Checker):
         round_number, model_hash = store.read_description(files)
         report, inode = self.history.reports.get(round_number), files.find_inode(store.STABLE_PATH)
         if inode is None or (report and report.model_hash != model_hash):
-            self.report_violation(f"{host} describes round {round_number} with the hash {model_hash}")
+            self._violations.append(f"{host} describes round {round_number} with the hash {model_hash}")
         key, sites = (host, host.rollback_count), self._sites[host]
         sites.add(host.site)
         stop_rounds = [version.first_round - 1 for version in versions[1:]] + [math.inf]
@@ -47,7 +48,12 @@ class ControlChecker(Checker):
             if pin == round_number or (pin is None and round_number < stop_rounds[index]):
                 self._min_versions[key] = index
                 return
-        self.report_violation(f"{host} serves round {round_number} despite the pins {versions[-1].pins}")
+        self._violations.append(f"{host} serves round {round_number} despite the pins {versions[-1].pins}")
+
+    def check_deadlines(self) -> None:
+        """The callbacks only collect violations, since a scenario with several histories removes this checker."""
+        while self._violations:
+            self.report_violation(self._violations.pop(0))
 
     def check_status(self, host: Host, status: StatusView) -> None:
         if status.round is not None and status.round <= host.ledger.round:
