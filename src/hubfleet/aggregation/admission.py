@@ -3,12 +3,14 @@
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import TypeAlias
 
 from hubfleet.aggregation.limits import Limits, MeasuredUpdate
 from hubfleet.aggregation.manifest import Manifest, ShardMap, merge_metrics
 from hubfleet.ledger.bitmap import has_bit, make_bitmap
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Adjustment, Rejection, UpdateKey, compute_weight, get_adjustment
+from hubfleet.ledger.roster import PeerId
 from hubfleet.ledger.staleness import compute_coefficients
 from hubfleet.model.layout import Layout
 from hubfleet.transport.channel import Message
@@ -22,6 +24,18 @@ class Submit(Message, frozen=True):
     shard_map: ShardMap
     upload_seconds: float = 0.0
     """How long the chunks took to reach their shard owners, since any earlier submission."""
+    coordinator: PeerId | None = None
+    """None if that is the receiver."""
+
+
+class SubmitVerified(Message, frozen=True):
+    """The sender has verified and removed the signatures. Answered with one Verdict for each of requests."""
+
+    requests: tuple[Submit, ...]
+
+
+Verdict: TypeAlias = list[UpdateKey] | str
+"""The response to a Submit, or the reason for its refusal."""
 
 
 @dataclass(frozen=True)

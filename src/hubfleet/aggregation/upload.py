@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import logging
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from typing import NoReturn
 
 import msgspec
@@ -22,7 +22,8 @@ from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.record import UpdateKey
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
-from hubfleet.overlay.plan import CurrentPlan, Plan, split_into_shards
+from hubfleet.overlay.hub_groups import list_upload_hubs, select_verifier
+from hubfleet.overlay.plan import CurrentPlan, Plan, split_chunks
 from hubfleet.runtime.tasks import Signal, get_time, run_until_first
 from hubfleet.transport.progress import Progress
 
@@ -120,7 +121,17 @@ class Upload:
             if is_recent and not any(has_bit(plan.excluded_peers, owner) for owner, _ in request.shard_map):
                 request = msgspec.structs.replace(request, plan_id=plan.id, upload_seconds=0.0)
                 with contextlib.suppress(OSError):  # _submit follows, and handles errors and conflicts.
-                    await context.messenger.call(plan.coordinator, request, list[UpdateKey], may_forward=True)
+                    await self._send_submit(plan, request)
+
+    def _list_hubs(self, plan: Plan) -> Sequence[int]:
+        context, size = self._context, self._transfers.chunk_layout.vector_size
+        return list_upload_hubs(context.roster, context.member.site, plan.hubs, size)
+
+    async def _send_submit(self, plan: Plan, request: Submit) -> list[UpdateKey]:
+        context, request = self._context, msgspec.structs.replace(request, coordinator=plan.coordinator)
+        verifier = select_verifier(context.roster, context.member.site, plan)
+        conflicts, _ = await context.messenger.call(verifier, request, list[UpdateKey], may_forward=True)
+        return conflicts
 
     async def _forward_plan_changes(self) -> Plan:
         while True:
@@ -159,10 +170,7 @@ class Upload:
         """Return only conflicts."""
         while True:
             try:
-                conflicts, _ = await self._context.messenger.call(
-                    plan.coordinator, request, list[UpdateKey], may_forward=True
-                )
-                return conflicts or await self._wait_for_change(plan)
+                return await self._send_submit(plan, request) or await self._wait_for_change(plan)
             except OSError as error:
                 logger.debug("the coordinator does not take a batch: %s", error)
                 await asyncio.sleep(RETRY_HEARTBEATS * self._context.heartbeat_interval)
@@ -179,7 +187,7 @@ class Upload:
                 if task.done():
                     task.result()
             if plan := self._current_plan.plan:
-                shards = split_into_shards(len(chunks), plan.hubs)
+                shards = split_chunks(len(chunks), self._list_hubs(plan))
                 planned_hubs = [hub for hub, shard in shards.items() for _ in shard]
                 self._shard_owners = self._shard_owners or list(planned_hubs)
                 self._move_chunks(plan, planned_hubs)

@@ -7,8 +7,7 @@ import math
 
 import msgspec
 
-from hubfleet.aggregation.admission import Submit
-from hubfleet.aggregation.authorship import verify_signatures
+from hubfleet.aggregation.admission import Submit, SubmitVerified, Verdict
 from hubfleet.aggregation.reduction import ReadInputs, RoundInputs, Shard
 from hubfleet.aggregation.transfer import GetIntakeRate
 from hubfleet.components import PeerComponents
@@ -19,10 +18,10 @@ from hubfleet.coordinator.round import CheckContent, Outcome, Phase, RequestShar
 from hubfleet.coordinator.round_content import RoundContent
 from hubfleet.coordinator.round_timing import RoundTiming
 from hubfleet.ledger.bitmap import encode_bitmap, has_bit, list_bits
-from hubfleet.ledger.record import EncodedRecord, Update, UpdateKey
+from hubfleet.ledger.record import EncodedRecord, Update
 from hubfleet.membership.pending_change import PendingRosterChange, ProposeChange
 from hubfleet.overlay.links import SEARCH_HEARTBEATS
-from hubfleet.overlay.plan import CandidateDelta
+from hubfleet.overlay.plan import CandidateDelta, is_large_plan
 from hubfleet.runtime.buffers import compute_message_digest
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.transport.channel import RefusedError
@@ -48,7 +47,6 @@ class Coordinator:
         self._is_running = True
         self._loss_report_time = get_time() + context.settings.failure_timeout
         self._shard_requests: list[asyncio.Task[None]] = []
-        self._verification_lock = asyncio.Lock()
         follower, vector_store = components.follower, components.vector_store
         open_time = math.inf if follower.open_time is None else follower.open_time
         timing = RoundTiming(
@@ -93,6 +91,7 @@ class Coordinator:
         detector = components.failure_detector
         hub_monitor = HubMonitor(context, detector, self.round, self.changed)
         monitors = [
+            context.tasks.spawn(components.elevator.monitor_event_loop()),
             context.tasks.spawn(hub_monitor.run(self._previous)),
             context.tasks.spawn(self._monitor_hubs()),
         ]
@@ -226,23 +225,25 @@ class Coordinator:
         self.round.on_response(response, get_time())
         self.changed.notify()
 
-    async def on_submit(self, request: Submit) -> list[UpdateKey]:
-        context, vector_store, manifest = self._context, self._components.vector_store, request.manifest
-        self.round.check_collecting(request.plan_id)
-        if self._ledger.roster.is_paused:
-            raise RefusedError("the fleet is paused")
-        if not manifest.norms or not vector_store.calculator.is_well_formed(manifest.checksum):
-            raise RefusedError("the batch has no norms or no valid checksum")
-        if not vector_store.chunk_layout.is_valid_shard_map(request.shard_map):
-            raise RefusedError("the placement of the batch does not fit the vector")
-        # 4,000 signatures take a second, and the event loop is also a hub's. Concurrent verifications
-        # would contend for the GIL, and occupy the threads that write the chunks.
-        async with self._verification_lock:
-            await context.disk.run(lambda: verify_signatures(context.keyring, manifest))
-        self._check_running()
-        context.messenger.prepare_calls(self.round.assignment.hubs)
+    def on_submit(self, sender: int, request: SubmitVerified) -> list[Verdict]:
+        hubs = self.round.assignment.hubs
+        if sender != self._context.peer_id and not (is_large_plan(hubs) and sender in hubs):
+            raise RefusedError(f"peer {sender} does not verify signatures in this plan")
         self.changed.notify()
-        return self.round.on_submit(request, get_time())
+        return list(map(self._admit_batch, request.requests))
+
+    def _admit_batch(self, request: Submit) -> Verdict:
+        vector_store, manifest = self._components.vector_store, request.manifest
+        if self._ledger.roster.is_paused:
+            return "the fleet is paused"
+        if not manifest.norms or not vector_store.calculator.is_well_formed(manifest.checksum):
+            return "the batch has no norms or no valid checksum"
+        if not vector_store.chunk_layout.is_valid_shard_map(request.shard_map):
+            return "the shard_map of the batch does not fit the vector"
+        try:
+            return self.round.on_submit(request, get_time())
+        except RefusedError as error:
+            return str(error)
 
     def on_lost_update(self, update: Update) -> None:
         if update.base_round <= self._ledger.round and self._ledger.settled.is_open(update.key):

@@ -68,7 +68,7 @@ class HubAssignment:
 
     @property
     def backup_count(self) -> int:
-        return sum(bool(peers & self.slow_peers) for peers in self._site_bitmaps)
+        return self.slow_peers and sum(bool(peers & self.slow_peers) for peers in self._site_bitmaps)
 
     def get_site_peers(self, peer_id: int) -> int:
         """Return the bitmap of the peers that share the link of peer_id, if enough other sites can have hubs."""

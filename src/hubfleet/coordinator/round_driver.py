@@ -4,7 +4,8 @@ import asyncio
 import logging
 import math
 
-from hubfleet.aggregation.admission import Submit
+from hubfleet.aggregation.admission import SubmitVerified
+from hubfleet.aggregation.submission import SubmissionVerifier
 from hubfleet.components import PeerComponents
 from hubfleet.consensus.messages import Heartbeat, HeartbeatResponse
 from hubfleet.coordinator.coordinator import Coordinator
@@ -51,7 +52,8 @@ class RoundDriver:
         components.follower.heartbeat_received.subscribe(self._on_heartbeat)
         components.follower.suspected.subscribe(self._wake_coordinator)
         context.ledger_changed.subscribe(self._on_ledger_changed)
-        context.messenger.serve(Submit, self._serve_submit)
+        SubmissionVerifier(context, components.current_plan)
+        context.messenger.serve(SubmitVerified, self._serve_submit)
         context.messenger.serve(ReportLostUpdate, self._serve_lost_update)
         context.messenger.serve(ProposeChange, self._serve_change)
 
@@ -195,6 +197,10 @@ class RoundDriver:
                 open_time=now - heartbeat.open_milliseconds / 1000,
                 flush_time=math.inf if flush_milliseconds is None else now + flush_milliseconds / 1000,
             )
+        elif heartbeat.sequence == 1:  # The handshakes of each site's root overlap with phase 1.
+            tree = self._components.routes.get_tree(heartbeat.round - 1)
+            if tree.order[0] == self._context.peer_id:
+                self._components.relay.prepare_upload(heartbeat.hubs)
         self._components.elevator.add_penalty(decode_bitmap(heartbeat.slow_peers))
         site = self._context.roster.by_id[heartbeat.coordinator].site
         has_failed = not heartbeat.has_quorum and (heartbeat.is_stepping_down or site == self._failed_site)
@@ -226,8 +232,8 @@ class RoundDriver:
         if self.coordinator:
             self.coordinator.on_response(response)
 
-    async def _serve_submit(self, sender: int, request: Submit, payload: Buffer) -> Reply:
-        return await self._require_coordinator().on_submit(request), b""
+    async def _serve_submit(self, sender: int, request: SubmitVerified, payload: Buffer) -> Reply:
+        return self._require_coordinator().on_submit(sender, request), b""
 
     async def _serve_lost_update(self, sender: int, request: ReportLostUpdate, payload: Buffer) -> Reply:
         # The sample count is lost with the file.

@@ -35,11 +35,12 @@ class Status(enum.IntEnum):
     """A peer's statement about itself. Only the peers with the lowest known status are elected."""
 
     REACHABLE = 0  # A gateway to which a peer of another site has connected.
-    UNVERIFIED = 1  # A gateway that has no such evidence yet.
-    INTERIOR = 2  # It keeps no links to other sites.
-    UNREACHABLE = 3  # A peer of another site has failed to connect to it.
-    INELIGIBLE = 4  # It cannot lead, or a neighbour in its site has the status SLOW_LINK.
-    SLOW_LINK = 5  # It has measured that its site's link is too slow for a hub.
+    OVERLOADED = 1  # Likewise, but its CPU has delayed a recent round. It is still elected, at a lower rank.
+    UNVERIFIED = 2  # A gateway that has no such evidence yet.
+    INTERIOR = 3  # It keeps no links to other sites.
+    UNREACHABLE = 4  # A peer of another site has failed to connect to it.
+    INELIGIBLE = 5  # It cannot lead, or a neighbour in its site has the status SLOW_LINK.
+    SLOW_LINK = 6  # It has measured that its site's link is too slow for a hub.
 
 
 class Descriptor(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -217,12 +218,15 @@ class Election:
                 max(status, Status.UNVERIFIED) if link_deficits[peer_id] else status
                 for peer_id, status in statuses.items()
             )
-            limit = Status.INTERIOR if chosen else limit
+            limit = Status.INTERIOR if chosen else max(limit, Status.OVERLOADED)
             statuses = {peer_id: status for peer_id, status in statuses.items() if status <= limit}
 
+        previous_sites = set(map(self._get_site, self.previous_hubs))
+
         def get_rank(peer_id: int) -> tuple[object, ...]:
-            filters = link_deficits[peer_id], peer_id in self.previous_hubs, statuses[peer_id]
-            frequency = self._frequencies[by_id[peer_id].site]
+            site, is_previous = by_id[peer_id].site, peer_id in self.previous_hubs
+            filters = link_deficits[peer_id], is_previous, statuses[peer_id], site in previous_sites
+            frequency = self._frequencies[site]
             return filters if is_filtered or chosen else (), -frequency, self._get_tie_break(peer_id)
 
         return _interleave_sites(sorted(statuses, key=get_rank), self.roster, chosen)

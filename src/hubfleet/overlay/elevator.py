@@ -11,13 +11,16 @@ from hubfleet.ledger.bitmap import has_bit
 from hubfleet.overlay.dial_back import DialBackProbe
 from hubfleet.overlay.election import Cache, Descriptor, Election, Status
 from hubfleet.overlay.links import Links
-from hubfleet.runtime.tasks import Debouncer, Signal
+from hubfleet.runtime.tasks import Debouncer, Signal, get_time
 from hubfleet.transport.channel import Channel
 
 FIRST_CYCLE_DELAY = 0.004
 CYCLE_DELAY_GROWTH = 1.5  # Bounds the messages of an election that does not converge.
 REFRESH_HEARTBEATS = 10
 SLOW_ROUND_COUNT = 10
+OVERLOADED_ROUND_COUNT = 100
+LAG_SAMPLE_HEARTBEATS = 0.05
+MAX_LAG_HEARTBEATS = 0.5
 
 
 class Elevator:
@@ -34,6 +37,7 @@ class Elevator:
         self._has_slow_uplink = has_slow_uplink
         self._penalties: dict[int, int] = {}
         """The bitmap of the peers that have needed a backup, by the round before."""
+        self._overload_end_round = 0
         self._context = context
         self._links = links
         self._elections: dict[int, Election] = {}
@@ -68,6 +72,16 @@ class Elevator:
             number: peers for number, peers in self._penalties.items() if number > oldest_round
         }
         return functools.reduce(operator.or_, self._penalties.values(), 0)
+
+    async def monitor_event_loop(self) -> None:
+        """Run while this peer coordinates. Sets Status.OVERLOADED once long delays add up to MAX_LAG_HEARTBEATS."""
+        interval, lag_seconds = LAG_SAMPLE_HEARTBEATS * self._context.heartbeat_interval, 0.0
+        while lag_seconds < MAX_LAG_HEARTBEATS * self._context.heartbeat_interval:
+            start_time = get_time()
+            await asyncio.sleep(interval)
+            lag_seconds += max(0.0, get_time() - start_time - 2 * interval)
+        self._overload_end_round = self._context.ledger.round + OVERLOADED_ROUND_COUNT
+        self._schedule_all_cycles()
 
     def is_site_slow(self) -> bool:
         """Return whether this peer, or a neighbour in its site, has measured a link too slow for a hub."""
@@ -114,9 +128,10 @@ class Elevator:
             return Status.SLOW_LINK
         if self.is_site_slow() or not self._can_lead():
             return Status.INELIGIBLE
-        return (
-            self._probe.status if self._links.is_gateway() and self._links.list_remote() else Status.INTERIOR
-        )
+        if not (self._links.is_gateway() and self._links.list_remote()):
+            return Status.INTERIOR
+        is_overloaded = self._context.ledger.round < self._overload_end_round
+        return max(self._probe.status, Status.OVERLOADED) if is_overloaded else self._probe.status
 
     def _start(self, round_number: int, attempt: int, previous_hubs: Collection[int]) -> Election:
         context, record = self._context, self._context.ledger.record

@@ -349,7 +349,7 @@ class Messenger:
             raise ConnectionError(f"peer {peer_id} is not enrolled")
         forward = self._signer.sign_request(peer_id, request, payload)
         forward = msgspec.structs.replace(forward, extra_timeout=extra_timeout)
-        forward_reply, payload = await self._call_next_hop(forward, payload)
+        forward_reply, payload = await self._call_next_hop(self._peer_id, forward, payload)
         self._signer.verify_reply(forward, forward_reply, payload)
         return decode_response(forward_reply.response, response_type), payload
 
@@ -425,9 +425,12 @@ class Messenger:
                 await asyncio.wait([dial], timeout=remaining)
         return self._find_pooled(peer_id) is not None
 
-    async def _call_next_hop(self, forward: Forward, payload: Buffer) -> tuple[ForwardReply, Buffer]:
+    async def _call_next_hop(
+        self, sender: int, forward: Forward, payload: Buffer
+    ) -> tuple[ForwardReply, Buffer]:
+        """A route back to sender is refused, or a request to a dead peer would use all its hops on one link."""
         next_hop = self.find_next_hop(forward.target)
-        if next_hop is None or forward.hops_left <= 0:
+        if next_hop is None or next_hop == sender or forward.hops_left <= 0:
             raise ConnectionError(f"no route to peer {forward.target}")
         forward = msgspec.structs.replace(forward, hops_left=forward.hops_left - 1)
         return await self._call_directly(next_hop, forward, ForwardReply, payload, forward.extra_timeout)
@@ -435,7 +438,7 @@ class Messenger:
     async def _serve_forward(self, sender: int, forward: Forward, payload: Buffer) -> Reply:
         if forward.target != self._peer_id:
             if not (await self._is_reachable(forward.target) or self._find_fallback_link(forward.target)):
-                return await self._call_next_hop(forward, payload)
+                return await self._call_next_hop(sender, forward, payload)
             return await self._call_directly(
                 forward.target, forward, ForwardReply, payload, forward.extra_timeout
             )

@@ -133,6 +133,21 @@ def test_hubs_rotate_and_their_load_is_spread_over_the_fast_sites():
     assert mean_count / 3 < min(site_counts.values()) <= max(site_counts.values()) < 2 * mean_count
 
 
+@pytest.mark.parametrize("seed", range(5))
+def test_sites_of_the_previous_hubs_rank_last(seed):
+    roster = create_roster(*[4] * 10, hub_count=3)
+    previous_hubs = Overlay(roster, seed).elect_hubs()
+    hubs = Overlay(roster, seed, previous_hubs=previous_hubs).elect_hubs()
+    assert get_sites(roster, hubs).isdisjoint(get_sites(roster, previous_hubs))
+
+
+def test_overloaded_peer_ranks_last_and_is_still_a_hub_if_needed():
+    overlay = Overlay(create_roster(1, 1, 1, hub_count=3))
+    coordinator = overlay.elect_hubs()[0]
+    overlay.statuses[coordinator] = Status.OVERLOADED
+    assert overlay.elect_hubs()[2] == coordinator
+
+
 def test_peers_of_a_site_take_turns():
     roster, hubs, elected = create_roster(*[4] * 5, hub_count=2), (), set()
     for seed in range(60):
