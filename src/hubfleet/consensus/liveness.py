@@ -1,25 +1,10 @@
 """The coordinator's failure detector, built from heartbeat responses. No I/O: time is an argument."""
 
 import math
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable
 
 from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag, select_flagged
-
-_HEALTHY, _CONTRIBUTING, _PROMISED = map(int, (Flag.HEALTHY, Flag.CONTRIBUTING, Flag.PROMISED))
-
-
-def split_entries(entries: tuple[int, ...]) -> tuple[int, int, int, int]:
-    """Return bitmaps of the peers in entries: all, healthy, contributing and promised."""
-    live_peers = healthy = contributing = promised = 0
-    for entry in entries:
-        bit = 1 << (entry >> FLAG_BIT_COUNT)
-        live_peers |= bit
-        healthy = healthy | bit if entry & _HEALTHY else healthy & ~bit
-        contributing = contributing | bit if entry & _CONTRIBUTING else contributing & ~bit
-        if entry & _PROMISED:
-            promised |= bit
-    return live_peers, healthy, contributing, promised
 
 
 class FreshSet:
@@ -76,20 +61,29 @@ class LivenessTracker:
 
     def add(self, entries: tuple[int, ...], now: float) -> int:
         """Record HeartbeatResponse.entries, and return the bitmap of the peers with Flag.PROMISED."""
-        live_peers, healthy, contributing, promised = split_entries(entries)
+        peers_by_flags: defaultdict[int, int] = defaultdict(int)
+        for peer_id, flags in dict(divmod(entry, 1 << FLAG_BIT_COUNT) for entry in entries).items():
+            peers_by_flags[flags] |= 1 << peer_id
+        live_peers, promised = sum(peers_by_flags.values()), select_flagged(entries, Flag.PROMISED)
+
+        def merge_flag(bitmap: int, flag: Flag) -> int:
+            return bitmap & ~live_peers | sum(
+                peers for flags, peers in peers_by_flags.items() if flags & flag
+            )
+
         self.ever_live_peers |= live_peers
         self.checked_peers |= live_peers
         self._live_peers.add(live_peers, now)
         self._promised.add(promised, now)
-        self._accepting.add(select_flagged(entries, Flag.ACCEPTING), now)
-        self._healthy = self._healthy & ~live_peers | healthy
-        self._contributing = self._contributing & ~live_peers | contributing
-        self.full = self.full & ~live_peers | select_flagged(entries, Flag.FULL)
-        self.quarantined = self.quarantined & ~live_peers | select_flagged(entries, Flag.QUARANTINED)
-        self.current = self.current & ~live_peers | select_flagged(entries, Flag.CURRENT)
-        self.training = self.training & ~live_peers | select_flagged(entries, Flag.TRAINING)
-        self.pending = self.pending & ~live_peers | select_flagged(entries, Flag.PENDING)
-        self.uploading = self.uploading & ~live_peers | select_flagged(entries, Flag.UPLOADING)
+        self._accepting.add(merge_flag(0, Flag.ACCEPTING), now)
+        self._healthy = merge_flag(self._healthy, Flag.HEALTHY)
+        self._contributing = merge_flag(self._contributing, Flag.CONTRIBUTING)
+        self.full = merge_flag(self.full, Flag.FULL)
+        self.quarantined = merge_flag(self.quarantined, Flag.QUARANTINED)
+        self.current = merge_flag(self.current, Flag.CURRENT)
+        self.training = merge_flag(self.training, Flag.TRAINING)
+        self.pending = merge_flag(self.pending, Flag.PENDING)
+        self.uploading = merge_flag(self.uploading, Flag.UPLOADING)
         return promised
 
     def start_check(self) -> None:

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS, Settings
@@ -38,6 +38,8 @@ class RoundTiming:
     """When the latest batch was accepted."""
     typical_upload_seconds: float = 0.0
     """The lower median of the upload times of the batches that this ballot has accepted."""
+    _hub_rates: dict[tuple[int, ...], float] = field(default_factory=dict)
+    """The lowest rate of each list of hubs, which every event needs several times."""
 
     @property
     def empty_close_time(self) -> float:
@@ -149,8 +151,9 @@ class RoundTiming:
 
     def estimate_dissemination_seconds(self, hubs: Sequence[int]) -> float:
         """Return the time for a whole delta on the link of the slowest hub, or the measured time if longer."""
-        rate = min(self.ledger.roster.by_id[hub].hub_bytes_per_second for hub in hubs)
-        return max(self.vector_size / rate, self.dissemination_seconds or 0.0)
+        if (key := tuple(hubs)) not in self._hub_rates:
+            self._hub_rates[key] = min(self.ledger.roster.by_id[hub].hub_bytes_per_second for hub in hubs)
+        return max(self.vector_size / self._hub_rates[key], self.dissemination_seconds or 0.0)
 
     def estimate_shard_seconds(self, hubs: Sequence[int]) -> float:
         """Return when a hub is overdue with its shard. Without any rate, nothing suggests that it is soon."""

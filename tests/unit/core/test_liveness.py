@@ -1,4 +1,4 @@
-from hubfleet.consensus.liveness import LivenessTracker, split_entries
+from hubfleet.consensus.liveness import LivenessTracker
 from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag, select_flagged
 from hubfleet.ledger.bitmap import list_bits
 
@@ -11,13 +11,27 @@ def create_entry(peer_id, *flags):
 
 def test_each_flag_has_its_own_bitmap():
     entries = tuple(create_entry(peer_id, flag) for peer_id, flag in enumerate(Flag))
-    assert list(map(list_bits, split_entries(entries))) == [[*range(11)], [0], [1], [2]]
+    liveness = LivenessTracker(TIMEOUT)
+    bitmaps = {
+        Flag.PROMISED: liveness.add(entries, 0.0),
+        Flag.HEALTHY: liveness.get_healthy(0.0),
+        Flag.CONTRIBUTING: liveness.get_contributing(0.0),
+        Flag.ACCEPTING: liveness.get_accepting(0.0, TIMEOUT),
+    }
+    for index, flag in enumerate(Flag):
+        if flag != Flag.VOTED:
+            assert list_bits(bitmaps.get(flag) or getattr(liveness, flag.name.lower())) == [index]
+    assert list_bits(liveness.get_live_peers(0.0)) == [*range(11)]
     assert [list_bits(select_flagged(entries, flag)) for flag in Flag] == [[index] for index in range(11)]
 
 
 def test_later_entry_of_a_merged_response_clears_health_but_not_a_promise_or_vote():
     entries = create_entry(0, *Flag), create_entry(0)
-    assert (*split_entries(entries), select_flagged(entries, Flag.VOTED)) == (1, 0, 0, 1, 1)
+    liveness = LivenessTracker(TIMEOUT)
+    assert (
+        liveness.add(entries, 0.0) == liveness.get_live_peers(0.0) == select_flagged(entries, Flag.VOTED) == 1
+    )
+    assert liveness.get_healthy(0.0) == liveness.get_contributing(0.0) == 0
 
 
 def test_response_changes_only_the_peers_that_it_lists():
