@@ -221,12 +221,12 @@ def test_retention_keeps_pins_multiples_and_all_records(create_workload):
         run_as_admin(fleet, fleet.names[0], "members", "update", "--keep-rounds", 0), "--keep-every"
     )
 
-    commit(fleet, "members", "update", "--keep-rounds", 0, "--keep-every", 0)
-    assert_refused(run_as_admin(fleet, fleet.names[0], "model", "pin", 7), "--keep-rounds")
-    commit(fleet, "model", "unpin")
+    commit(fleet, "model", "pin", 5)
     wait_until(
         lambda: pinned_round not in list_stored_rounds(fleet, "*.safetensors"), "the former pin expires"
     )
+    commit(fleet, "members", "update", "--keep-rounds", 0, "--keep-every", 0)
+    assert_refused(run_as_admin(fleet, fleet.names[0], "model", "pin", 7), "--keep-rounds")
 
 
 def test_pause_defers_updates_and_commits_empty_rounds(create_workload):

@@ -1,0 +1,157 @@
+"""Pins, the pause and the retention settings in a simulated fleet. Simulation.finish runs the checkers."""
+
+from collections import Counter
+from dataclasses import replace
+
+import msgspec
+import pytest
+
+from hubfleet.ledger.ledger import Ledger
+from hubfleet.ledger.roster import ALL_SITES, Settings
+from hubfleet.peer.peer import Peer
+from simulator import FleetConfig, Simulation, store
+from simulator.config import Site, create_sites
+from simulator.large_fleet import scale_flow_control
+from simulator.runner import FIRST_CONTROL_FAULT_SEED, run_seed
+from simulator.traffic import record_transfers
+from simulator.violation import Violation
+from tests.simulation.fleets import run_to_round
+
+FAULT_NAMES = (
+    "pin_round",
+    "unpin_round",
+    "set_config",
+    "pause_fleet",
+    "change_retention",
+    "toggle_signing_key",
+)
+FAST_CONFIG = FleetConfig(create_sites(4, 4, 3), irregular_update_probability=0.0)
+YARD_CONFIG = FleetConfig(
+    (Site(4, 500.0, 500.0), *[Site(4, 100.0, 100.0)] * 3, *[Site(2, 10.0, 30.0)] * 4),
+    Settings(),
+    training_time=30.0,
+    irregular_update_probability=0.0,
+    chunk_count=20,
+    scaled_model_bytes=80e6,
+    lan_mbit=1000.0,
+)
+
+
+def commit_change(simulation, **fields):
+    operator = simulation.operator
+    simulation.run_until(operator.list_current_hosts, 60, "a host with the latest roster")
+    via = operator.list_current_hosts()[0]
+    request = operator.submit(via, operator.sign_change(via, **fields))
+    simulation.run_until(lambda: request.round, 300, "the change")
+    return request.round
+
+
+def wait_for_served_round(simulation, round_number, hosts, timeout=60):
+    def is_served(host):
+        return (store.read_description(host.disk.files) or (None,))[0] == round_number
+
+    simulation.run_until(
+        lambda: all(map(is_served, hosts)), timeout, f"{hosts} to serve round {round_number}"
+    )
+
+
+@pytest.mark.parametrize("site", [ALL_SITES, "s5"], ids=["fleet", "site"])
+def test_pin_of_an_archived_round_takes_one_import_per_site_and_under_60_s(site):
+    with scale_flow_control(YARD_CONFIG.byte_scale, 4), Simulation(YARD_CONFIG, seed=1) as simulation:
+        run_to_round(simulation, 4)
+        simulation.workload.is_submitting = False
+        simulation.run_until(lambda: len(simulation.list_round_replicas(1)) == 5, 600, "only the archive")
+        simulation.wait_for_round(simulation.history.latest_round + 1, simulation.hosts)
+        transfers, start_time = record_transfers(simulation), simulation.now
+        hosts = [host for host in simulation.hosts if site in (ALL_SITES, host.site)]
+
+        commit_change(simulation, pins={site: 1})
+        wait_for_served_round(simulation, 1, hosts, start_time + 60 - simulation.now)
+
+        imports = Counter()
+        for transfer in transfers:
+            imports[transfer.destination.site] += transfer.size * transfer.is_wan
+        assert 0.99 < max(imports.values()) < 1.25
+        assert {name for name, size in imports.items() if size > 0.1} <= {host.site for host in hosts}
+
+
+def test_pin_arrives_while_all_replicas_but_one_are_off():
+    with Simulation(FAST_CONFIG) as simulation:
+        run_to_round(simulation, 8)
+        for host in simulation.list_round_replicas(2)[1:]:
+            host.lose_power()
+        commit_change(simulation, pins={ALL_SITES: 2})
+        wait_for_served_round(simulation, 2, [host for host in simulation.hosts if host.is_running])
+        simulation.finish()
+
+
+def run_wipe_under_pin():
+    with Simulation(FAST_CONFIG) as simulation:
+        run_to_round(simulation, 6)
+        commit_change(simulation, pins={ALL_SITES: 2})
+        wiped, reimaged = simulation.hosts[-2:]
+        wiped.wipe_disk()
+        reimaged.restore_unused_bundle()
+        simulation.wait_for_round(9)
+        simulation.start_all()
+        wait_for_served_round(simulation, 2, simulation.hosts)
+        simulation.finish()
+
+
+def test_wiped_and_reimaged_boxes_serve_only_the_pin():
+    run_wipe_under_pin()
+
+
+def test_checker_finds_a_publication_before_the_catch_up(monkeypatch):
+    monkeypatch.setattr(Peer, "_get_published", lambda peer: peer.components.disseminator.held)
+    monkeypatch.setattr(
+        "simulator.checkers.stable_path.StablePathChecker.check_deadlines", lambda checker: None
+    )
+    with pytest.raises(Violation, match="serves round 0 despite the pins"):
+        run_wipe_under_pin()
+
+
+def test_checker_finds_a_config_of_a_later_round(monkeypatch):
+    monkeypatch.setattr(Ledger, "find_config", lambda ledger, number, site: {})
+    with Simulation(FAST_CONFIG) as simulation, pytest.raises(Violation, match="has the config"):
+        run_to_round(simulation, 1)
+        simulation.wait_for_round(commit_change(simulation, config={ALL_SITES: {"rate": 0.1}}) + 1)
+
+
+@pytest.mark.parametrize("site_sizes", [(4, 4, 3), (1,) * 6])
+def test_updates_outlast_a_pause_beyond_max_staleness(site_sizes):
+    settings = Settings(round_period=0.0, collect_timeout=15.0, max_staleness=1)
+    with Simulation(replace(FAST_CONFIG, sites=create_sites(*site_sizes), settings=settings)) as simulation:
+        run_to_round(simulation, 2)
+        simulation.workload.submit_delays = dict.fromkeys(simulation.hosts, 6.0)
+        pause_round = commit_change(simulation, is_paused=True)
+        simulation.wait_for_round(pause_round + 2)
+        transfers = record_transfers(simulation)
+        simulation.wait_for_round(pause_round + 6)
+        assert sum(item.size for item in transfers if item.source.site != item.destination.site) < 1
+        resume_round = commit_change(simulation, is_paused=False)
+        view = run_to_round(simulation, resume_round + 1)
+        assert len(view.updates) == len(simulation.hosts)
+        assert max(update.base_round for update in view.updates) < pause_round
+        simulation.finish()
+
+
+def test_retention_bounds_the_disks_and_a_wiped_box_catches_up():
+    settings = msgspec.structs.replace(FAST_CONFIG.settings, keep_rounds=2)
+    with Simulation(replace(FAST_CONFIG, settings=settings)) as simulation:
+        run_to_round(simulation, 3)
+        commit_change(simulation, pins={"s1": 3})
+        simulation.hosts[5].wipe_disk()
+        run_to_round(simulation, 30)
+        paths = {path for host in simulation.hosts for path in host.disk.files.get_files()}
+        rounds = {key[0] for key in map(store.parse_model_path, paths) if key}
+        assert {number for number in rounds if number < 20} == {3}
+        simulation.finish()
+
+
+@pytest.mark.parametrize("seed", range(FIRST_CONTROL_FAULT_SEED, FIRST_CONTROL_FAULT_SEED + 3))
+def test_random_controls_beside_other_faults(seed):
+    fault_names = (*FAULT_NAMES, "stop_targets", "wipe_disks", "split_evenly", "prune_rounds")
+    result = run_seed(seed, (5, 12), fault_names=fault_names)
+    assert result.violation is None, result.violation_traceback
+    assert not set(result.faults).isdisjoint(FAULT_NAMES)
