@@ -125,6 +125,11 @@ class RoundView(msgspec.Struct, frozen=True):
     is_replaced: bool = False
     """`hubfleet model set` chose the model: that of source_round, or else a file."""
     source_round: int | None = None
+    server_learning_rate: float = 1.0
+    server_momentum: float = 0.0
+    momentum_round: int | None = None
+    is_momentum_lost: bool = False
+    """These four are the fields of the record's ServerStep."""
     precision: Literal["exact", "compact"] = "exact"
     error_bounds: dict[str, float] = {}
     """For each tensor with a rounded input, the bound on its expected RMS error against the formula."""

@@ -16,12 +16,13 @@ import msgspec
 
 from hubfleet.aggregation.encoding import WrongSumError
 from hubfleet.aggregation.manifest import ShardMap, list_placed_chunks
+from hubfleet.aggregation.server_step import LastChangeLostError, LastChangeReader, apply_server_step
 from hubfleet.aggregation.vector_store import Entry, VectorKind, VectorStore
 from hubfleet.aggregation.weighted_sum import WORKER_COUNT, sum_chunks
 from hubfleet.codec.checksum import Checksum, combine_checksums
 from hubfleet.codec.quantization import Rounding, RoundingError
 from hubfleet.context import PeerContext
-from hubfleet.ledger.record import Adjustment, Batch, Digest, Rejection, RoundNumber
+from hubfleet.ledger.record import Adjustment, Batch, Digest, LastChange, Rejection, RoundNumber, ServerStep
 from hubfleet.ledger.roster import PeerId
 from hubfleet.ledger.size_history import SizeHistory
 from hubfleet.model.layout import Coefficient
@@ -58,11 +59,13 @@ class ReduceShard(Message, frozen=True):
     chunk_count: int
     groups: Annotated[tuple[tuple[ShardMap, Terms], ...], msgspec.Meta(min_length=1)]
     checksum: Checksum
-    """Of the whole delta."""
+    """Of the whole mean."""
     round_inputs: RoundInputs | None
     """Only the first hubs keep them for a successor, since they grow with the fleet."""
     step_ratio: Annotated[float, msgspec.Meta(gt=0)] | None = None
     """None in the exact precision."""
+    server_step: ServerStep | None = None
+    last_change: LastChange | None = None
 
 
 class Shard(Message, frozen=True):
@@ -72,7 +75,8 @@ class Shard(Message, frozen=True):
     failed_shard_owner: PeerId | None = None
     """The peer whose partial sum is missing, in which case there are no chunk_digests."""
     checksum: Checksum | None = None
-    """Of the decoded chunks, with the variances of the hub's rounding. None without a step_ratio."""
+    """Of the decoded chunks, with the variances of the hub's rounding. None if they are the exact mean."""
+    lacks_last_change: bool = False
 
 
 class ReadInputs(Message, frozen=True):
@@ -161,6 +165,7 @@ class ShardReducer:
         seed = compute_message_digest((request.round, request.checksum))
         rounding = Rounding(request.step_ratio, seed) if request.step_ratio else None
         missing, runs = list(shard), {}
+        reader = LastChangeReader(self._context, request.last_change) if request.last_change else None
 
         weights = []
         if len(groups) > 1:
@@ -171,9 +176,16 @@ class ShardReducer:
                 normalized.append((shard_map, tuple(zip(shares, (item for _, item in terms), strict=True))))
             groups = tuple(normalized)
 
-        def encode_total(chunks: range, sums: Sequence[tuple[Coefficient, Buffer]]) -> None:
+        def encode_total(
+            chunks: range, sums: Sequence[tuple[Coefficient, Buffer]], last_chunks: list[Buffer]
+        ) -> None:
             total = codec.add_terms(chunks, sums, request.checksum, is_single=not weights)
+            if request.server_step:
+                total = apply_server_step(codec, request.server_step, chunks, total, last_chunks)
             run = codec.encode_chunks(chunks, total, rounding)
+            if request.server_step and not rounding:
+                cells = codec.calculator.measure_range(chunks.start * codec.chunk_layout.chunk_size, total)
+                run = run._replace(checksum=Checksum.from_cells(cells))
             runs[chunks.start] = run, [compute_digest(chunk) for chunk in run.chunks]
 
         async def sum_groups(selected: slice, chunks: range) -> tuple[Coefficient, Buffer]:
@@ -189,14 +201,17 @@ class ShardReducer:
         async def reduce_chunks() -> None:
             while missing:
                 chunks = codec.chunk_layout.pop_chunks(missing, MAX_REQUEST_BYTES)
+                last_chunks = await reader.read_chunks(chunks) if reader else []
                 subtotals = [
                     await sum_groups(slice(index, index + MAX_CONCURRENT_GROUP_COUNT), chunks)
                     for index in range(0, len(groups), MAX_CONCURRENT_GROUP_COUNT)
                 ]
-                await store.run_on_disk(partial(encode_total, chunks, subtotals))
+                await store.run_on_disk(partial(encode_total, chunks, subtotals, last_chunks))
 
         try:
             await run_concurrently(reduce_chunks() for _ in range(WORKER_COUNT))
+        except LastChangeLostError:
+            return Shard(lacks_last_change=True)
         except _ShardOwnerError as error:
             return Shard(failed_shard_owner=error.args[0])
         except (WrongSumError, RoundingError) as error:

@@ -11,6 +11,7 @@ from hubfleet.aggregation.limits import Limits
 from hubfleet.aggregation.reduction import RoundInputs
 from hubfleet.codec.checksum import Checksum, ChecksumCalculator, combine_checksums
 from hubfleet.ledger.ledger import Ledger
+from hubfleet.ledger.record import ServerStep
 
 
 class AggregationSpec(msgspec.Struct, frozen=True, array_like=True):
@@ -18,7 +19,8 @@ class AggregationSpec(msgspec.Struct, frozen=True, array_like=True):
     terms: tuple[tuple[tuple[float, float], bytes], ...]
     """The coefficients and the id of each included batch, in summation order."""
     checksum: Checksum | None
-    """Of the delta. None if terms is empty."""
+    """Of the mean. None if terms is empty."""
+    server_step: ServerStep | None
 
 
 def compute_aggregation_spec(
@@ -44,4 +46,9 @@ def compute_aggregation_spec(
             [(pair, item.get_checksum()) for pair, item in terms], calculator.are_statistics
         )
         checksum = msgspec.structs.replace(total, level_count=total.level_count + 2)
-    return AggregationSpec(round_inputs, tuple((pair, item.id) for pair, item in terms), checksum)
+    return AggregationSpec(
+        round_inputs,
+        tuple((pair, item.id) for pair, item in terms),
+        checksum,
+        ledger.server_step if terms else None,
+    )

@@ -17,6 +17,8 @@ from hubfleet.cli.common import (
     KeepRoundsOption,
     MaxUpdateNormOption,
     PrecisionOption,
+    ServerLearningRateOption,
+    ServerMomentumOption,
     TrainerOption,
     UpdateLimitsOption,
     print_diagnostic,
@@ -80,6 +82,8 @@ def run_local_fleet(
     precision: PrecisionOption = None,
     keep_rounds: KeepRoundsOption = None,
     keep_every: KeepEveryOption = None,
+    server_learning_rate: ServerLearningRateOption = None,
+    server_momentum: ServerMomentumOption = None,
     seed: Annotated[int | None, typer.Option(min=0, help="Seed of the initial model. [default: 0]")] = None,
     as_json: JsonOption = False,
 ) -> None:

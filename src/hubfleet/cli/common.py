@@ -37,6 +37,14 @@ PrecisionOption: TypeAlias = Annotated[
 UpdateLimitsOption: TypeAlias = Annotated[
     bool | None, typer.Option(help="Cap mistaken sample counts, and scale down oversized updates.")
 ]
+ServerLearningRateOption: TypeAlias = Annotated[
+    float | None,
+    typer.Option(metavar="X", help="Scale each round's mean of the updates by X. The default is 1."),
+]
+ServerMomentumOption: TypeAlias = Annotated[
+    float | None,
+    typer.Option(metavar="X", help="Add X times the last change to each round. The default is 0."),
+]
 KeepRoundsOption: TypeAlias = Annotated[
     int | None,
     typer.Option(metavar="N", help="Keep the models of the last N rounds. 0, the default, is all."),

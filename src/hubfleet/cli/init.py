@@ -11,6 +11,8 @@ from hubfleet.cli.common import (
     KeepRoundsOption,
     MaxUpdateNormOption,
     PrecisionOption,
+    ServerLearningRateOption,
+    ServerMomentumOption,
     UpdateLimitsOption,
     escape_text,
 )
@@ -61,6 +63,8 @@ def init_fleet(
     precision: PrecisionOption = None,
     keep_rounds: KeepRoundsOption = None,
     keep_every: KeepEveryOption = None,
+    server_learning_rate: ServerLearningRateOption = None,
+    server_momentum: ServerMomentumOption = None,
     statistics: StatisticsOption = None,
 ) -> None:
     """Create a fleet's credentials and one directory to copy to each box."""
@@ -76,6 +80,10 @@ def init_fleet(
         max_update_norm=max_update_norm or _DEFAULTS.max_update_norm,
         keep_rounds=keep_rounds or _DEFAULTS.keep_rounds,
         keep_every=keep_every or _DEFAULTS.keep_every,
+        server_learning_rate=_DEFAULTS.server_learning_rate
+        if server_learning_rate is None
+        else server_learning_rate,
+        server_momentum=server_momentum or _DEFAULTS.server_momentum,
     )
     rows = read_inventory(inventory)
     roster = build_roster(rows, settings)

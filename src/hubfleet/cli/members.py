@@ -23,6 +23,8 @@ from hubfleet.cli.common import (
     MaxUpdateNormOption,
     PeerDirectoryOption,
     PrecisionOption,
+    ServerLearningRateOption,
+    ServerMomentumOption,
     UpdateLimitsOption,
     print_json,
     print_table,
@@ -114,6 +116,8 @@ def list_members(
         "precision": "exact",
         "keep_rounds": "all",
         "keep_every": "none",
+        "server_learning_rate": 1,
+        "server_momentum": 0,
     }
     settings = [
         (name, unset_values[name] if value is msgspec.UNSET else value)
@@ -204,6 +208,8 @@ def update_members(
     precision: PrecisionOption = None,
     keep_rounds: KeepRoundsOption = None,
     keep_every: KeepEveryOption = None,
+    server_learning_rate: ServerLearningRateOption = None,
+    server_momentum: ServerMomentumOption = None,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     as_json: JsonOption = False,
 ) -> None:

@@ -42,6 +42,8 @@ class FleetOptions(msgspec.Struct, frozen=True):
     precision: Precision = Precision.EXACT
     keep_rounds: int = 0
     keep_every: int = 0
+    server_learning_rate: float = 1.0
+    server_momentum: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -122,6 +124,10 @@ def _provision_fleet(directory: Path, given_options: Mapping[str, Any], resource
         max_update_norm=options.max_update_norm or msgspec.UNSET,
         keep_rounds=options.keep_rounds or msgspec.UNSET,
         keep_every=options.keep_every or msgspec.UNSET,
+        server_learning_rate=msgspec.UNSET
+        if options.server_learning_rate == 1
+        else options.server_learning_rate,
+        server_momentum=options.server_momentum or msgspec.UNSET,
     )
     create_fleet(rows, model, settings, directory)
     (directory / OPTIONS_FILE_NAME).write_bytes(msgspec.json.format(msgspec.json.encode(options)) + b"\n")

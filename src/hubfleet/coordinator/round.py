@@ -239,7 +239,7 @@ class Round:
         if not is_correct:
             self.assignment.failed_peers |= 1 << self._ballot[2]
         elif self.phase == Phase.REDUCE and content is self._content:
-            content.is_confirmed, self._progress_time = True, now
+            content.is_confirmed, content.finished_shards, self._progress_time = True, {}, now
             for hub in content.shards:
                 self._shard_progress[hub] = Progress(1, now, self._settings.progress_window)
                 self._actions.append(RequestShard(hub, content.build_request(hub)))
@@ -247,7 +247,11 @@ class Round:
     def on_shard(self, hub: int, shard: Shard, now: float) -> None:
         assert self.phase == Phase.REDUCE
         assert self._content is not None
-        if self._content.add_shard(hub, shard):
+        if shard.lacks_last_change:
+            logger.warning("round %d goes on without momentum", self._ledger.round + 1)
+            self._content.drop_momentum()
+            self._actions.append(CheckContent(self._content))  # It cancels and repeats the requests.
+        elif self._content.add_shard(hub, shard):
             self._shard_progress[hub].set_remaining_count(0, now)
             self._progress_time = now
         else:
@@ -616,6 +620,7 @@ class Round:
         record = ledger.build_record(
             result.model,
             delta=candidate.delta,
+            server_step=candidate.server_step,
             error_bounds=encode_error_bounds(candidate.checksum.variances if candidate.checksum else b""),
             hubs=candidate.hubs,
             batches=inputs.batches,

@@ -1,5 +1,6 @@
 """What a closed round includes, and the requests and the candidate delta that follow from it. No I/O."""
 
+import math
 from collections.abc import Mapping, Sequence
 
 from hubfleet.aggregation.admission import BatchAdmission
@@ -8,11 +9,11 @@ from hubfleet.aggregation.limits import Limits
 from hubfleet.aggregation.manifest import ChunkLayout, ShardMap, list_placed_chunks
 from hubfleet.aggregation.reduction import ReduceShard, Shard
 from hubfleet.aggregation.spec import compute_aggregation_spec
-from hubfleet.codec.checksum import ChecksumCalculator, join_checksums
+from hubfleet.codec.checksum import ChecksumCalculator, combine_checksums, join_checksums
 from hubfleet.codec.quantization import CHANGE_STEP_RATIO
 from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.ledger import Ledger
-from hubfleet.ledger.record import ModelManifest
+from hubfleet.ledger.record import ModelManifest, ServerStep
 from hubfleet.overlay.plan import CandidateDelta, split_into_shards
 from hubfleet.runtime.buffers import compute_message_digest
 
@@ -53,7 +54,10 @@ class RoundContent:
         for term in spec.terms:
             self._groups.setdefault(shard_maps[term[1]], []).append(term)
         self._checksum = spec.checksum
-        self._step_ratio = CHANGE_STEP_RATIO if ledger.roster.settings.is_compact else None
+        self._server_step, self._last_change = spec.server_step, ledger.last_change
+        # The next rounds add this rounding error again. See journal/server-momentum.md.
+        step_ratio = CHANGE_STEP_RATIO * math.sqrt(1 - (ledger.roster.settings.server_momentum or 0) ** 2)
+        self._step_ratio = step_ratio if ledger.roster.settings.is_compact else None
         self._calculator = calculator
         self._inputs_digest = compute_message_digest(spec.round_inputs)
 
@@ -62,13 +66,30 @@ class RoundContent:
         groups, shard = tuple((item, tuple(terms)) for item, terms in self._groups.items()), self.shards[hub]
         round_inputs = self.round_inputs if hub in [*self.shards][:INPUT_REPLICA_COUNT] else None
         return ReduceShard(
-            self._round, shard.start, len(shard), groups, self._checksum, round_inputs, self._step_ratio
+            self._round,
+            shard.start,
+            len(shard),
+            groups,
+            self._checksum,
+            round_inputs,
+            self._step_ratio,
+            self._server_step,
+            self._last_change,
         )
+
+    def drop_momentum(self) -> None:
+        """Every shard must be computed again."""
+        step = self._server_step
+        assert step is not None
+        self._server_step = ServerStep(step.rate, step.momentum, None, is_momentum_lost=True)
+        self._last_change, self.is_confirmed = None, False
 
     def add_shard(self, hub: int, shard: Shard) -> bool:
         """Return whether shard is the finished shard of hub."""
         has_checksum = (
-            self._calculator.is_well_formed(shard.checksum) if self._step_ratio else not shard.checksum
+            self._calculator.is_well_formed(shard.checksum)
+            if self._step_ratio or self._server_step
+            else not shard.checksum
         )
         if has_checksum and len(shard.chunk_digests) == len(shard.chunk_sizes) == len(self.shards[hub]):
             self.finished_shards[hub] = shard
@@ -88,11 +109,14 @@ class RoundContent:
         delta = ModelManifest.from_chunk_digests(
             self._chunk_layout.vector_size, self._chunk_layout.chunk_size, digests, sizes
         )
+        checksum, step = self._checksum, self._server_step
+        if checksum and step:  # The hubs have measured the result, so this only scales the variances.
+            checksum = combine_checksums([(step.rate, checksum)])
         return CandidateDelta(
             self.round_inputs.plan_id,
             self._hubs,
             delta if digests else None,
-            self._checksum
-            and join_checksums([item.checksum for item in shards if item.checksum], self._checksum),
+            checksum and join_checksums([item.checksum for item in shards if item.checksum], checksum),
             self._inputs_digest,
+            server_step=step,
         )

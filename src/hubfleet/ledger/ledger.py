@@ -20,7 +20,17 @@ from hubfleet.ledger.change import (
 )
 from hubfleet.ledger.epoch import FIRST_EPOCH, Epoch
 from hubfleet.ledger.genesis import Checkpoint, Genesis
-from hubfleet.ledger.record import Adjustment, Batch, Commit, EncodedRecord, ModelManifest, Record, Rejection
+from hubfleet.ledger.record import (
+    Adjustment,
+    Batch,
+    Commit,
+    EncodedRecord,
+    LastChange,
+    ModelManifest,
+    Record,
+    Rejection,
+    ServerStep,
+)
 from hubfleet.ledger.replacement import ModelFormat, Replacement
 from hubfleet.ledger.roster import ALL_SITES, Config, Expiry, Roster
 from hubfleet.ledger.settled import SettledKeys
@@ -145,6 +155,25 @@ class Ledger:
     def epoch(self) -> Epoch:
         return self.last_recovery.decode().epoch if self.last_recovery else FIRST_EPOCH
 
+    @property
+    def last_change(self) -> LastChange | None:
+        """That of the last round with a delta, if the next round adds momentum."""
+        body = self.record.body
+        if not self.roster.settings.server_momentum:
+            return None
+        return LastChange(body.round, body.delta) if body.delta else body.last_change
+
+    @property
+    def server_step(self) -> ServerStep | None:
+        """That of the next round."""
+        settings, last_change = self.roster.settings, self.last_change
+        rate, momentum = settings.server_learning_rate or 1.0, settings.server_momentum or 0.0
+        return (
+            ServerStep(rate, momentum, last_change.round if last_change else None)
+            if rate != 1 or momentum
+            else None
+        )
+
     def find_replacement(self, round_number: int) -> Replacement | None:
         if round_number not in self.roster.replacement_rounds:
             return None
@@ -221,6 +250,7 @@ class Ledger:
         metrics: dict[str, float] | None = None,
         delta: ModelManifest | None = None,
         error_bounds: bytes = b"",
+        server_step: ServerStep | None = None,
         adjustments: Sequence[Adjustment] = (),
         size_history: SizeHistory | None = None,
         has_same_statistics: bool = False,
@@ -234,6 +264,7 @@ class Ledger:
         roster = self.build_roster(change)
         settled = self._settle(batches, rejections, roster)
         is_replacement = roster.last_replacement_round > self.round
+        keeps_last_change = not (delta or is_replacement) and roster.timeline == self.roster.timeline
         if unarchived_rounds is None:
             unarchived_rounds = self.record.body.unarchived_rounds
         body = Record(
@@ -249,6 +280,8 @@ class Ledger:
             metrics=metrics or {},
             delta=delta,
             error_bounds=error_bounds,
+            server_step=server_step,
+            last_change=self.last_change if keeps_last_change else None,
             live_peers=encode_bitmap(live_peers & roster.bitmap),
             adjustments=tuple(adjustments),
             size_history=None if is_replacement else size_history or self.record.body.size_history,

@@ -150,6 +150,21 @@ class ModelManifest(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
         return tuple(compute_block_digests(model, self.chunk_size)) == self.chunk_digests
 
 
+class LastChange(msgspec.Struct, frozen=True, array_like=True):
+    round: RoundNumber
+    delta: ModelManifest
+
+
+class ServerStep(msgspec.Struct, frozen=True, array_like=True):
+    """The parameters change by rate * mean + momentum * the change of momentum_round, if there is one."""
+
+    rate: float
+    momentum: float
+    momentum_round: RoundNumber | None
+    is_momentum_lost: bool = False
+    """No reachable peer had the last change, so momentum_round is None."""
+
+
 class Record(msgspec.Struct, frozen=True, omit_defaults=True):
     round: RoundNumber
     parent_hash: bytes
@@ -187,6 +202,10 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True):
     """The predecessor of size_history, only in records of store version 2."""
     error_bounds: bytes = b""
     """See codec/error_bounds.py. Empty unless an input of the round is rounded, which makes its precision compact."""
+    server_step: ServerStep | None = None
+    """None without a delta, or with the default settings."""
+    last_change: LastChange | None = None
+    """Only a round without a delta passes it on, and only while the fleet has a server_momentum."""
 
 
 _record_decoder = msgspec.msgpack.Decoder(Record)

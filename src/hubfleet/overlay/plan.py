@@ -8,7 +8,7 @@ import msgspec
 
 from hubfleet.codec.checksum import Checksum
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap
-from hubfleet.ledger.record import ModelManifest, RoundNumber
+from hubfleet.ledger.record import ModelManifest, RoundNumber, ServerStep
 from hubfleet.ledger.roster import PeerId
 from hubfleet.runtime.tasks import Signal, get_time
 
@@ -61,6 +61,7 @@ class CandidateDelta(msgspec.Struct, frozen=True, array_like=True):
     """Of the RoundInputs that a second peer has confirmed. A successor verifies a hub's copy with it."""
     model: ModelManifest | None = None
     """The whole model of a Replacement, in place of delta. The only one of hubs has it from the operator."""
+    server_step: ServerStep | None = None
 
     def __post_init__(self) -> None:
         if not 0 < len(set(self.hubs)) == len(self.hubs) or (self.delta is None) != (self.checksum is None):

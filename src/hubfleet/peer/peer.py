@@ -22,7 +22,7 @@ from hubfleet.errors import InvalidUpdateError, NotFoundError, UnavailableError
 from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.ledger import Ledger
-from hubfleet.ledger.record import Commit, compute_weight, get_adjustment, parse_update_key
+from hubfleet.ledger.record import Commit, ServerStep, compute_weight, get_adjustment, parse_update_key
 from hubfleet.ledger.roster import Config
 from hubfleet.membership.bootstrap import Bootstrap
 from hubfleet.membership.changes import Changes
@@ -334,6 +334,7 @@ class Peer:
         replacement = self._context.ledger.find_replacement(body.round)
         model_format = self._context.ledger.find_model_format(self._context.genesis, body.round)
         layout = self.layout if model_format == self._context.model_format else model_format.create_layout()
+        step = body.server_step or ServerStep(1.0, 0.0, None)
         return RoundView(
             round=body.round,
             record_hash=commit.record.hash.hex(),
@@ -361,6 +362,10 @@ class Peer:
             max_staleness=roster.get_max_staleness(body.round),
             is_recovered=is_recovered(commit, self._context.ledger),
             evaluated_round=body.round - 1 if body.round else None,
+            server_learning_rate=step.rate,
+            server_momentum=step.momentum,
+            momentum_round=step.momentum_round,
+            is_momentum_lost=step.is_momentum_lost,
             is_replaced=replacement is not None,
             precision="compact" if body.error_bounds else "exact",
             error_bounds=decode_error_bounds(layout, body.error_bounds) if body.error_bounds else {},

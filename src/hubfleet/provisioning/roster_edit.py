@@ -84,7 +84,7 @@ class RosterEdit:
     def update_settings(self, **values: object) -> None:
         """None keeps a setting, and 0 restores the default of those that have no value by default."""
         given = {name: value for name, value in values.items() if value is not None}
-        for name in ("hub_count", "max_update_norm", "keep_rounds", "keep_every"):
+        for name in ("hub_count", "max_update_norm", "keep_rounds", "keep_every", "server_momentum"):
             if given.get(name) == 0:
                 given[name] = getattr(Settings(), name)
         self.settings = msgspec.structs.replace(self.settings, **given)

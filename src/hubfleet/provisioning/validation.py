@@ -6,6 +6,8 @@ import unicodedata
 from collections.abc import Hashable, Iterator, Sequence
 from dataclasses import dataclass
 
+import msgspec
+
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.roster import (
     COMMIT_INTERVAL_SECONDS,
@@ -21,6 +23,7 @@ from hubfleet.transport.network import MAX_HEADER_BYTES
 CATCH_UP_SECONDS = 60.0
 """Promise P4."""
 MAX_KEPT_ROUND_COUNT = 10**9
+MAX_SERVER_LEARNING_RATE = 100
 MAX_ROUND_SECONDS = 540.0
 """From this round_period or collect_timeout on, a round has no latest close, which promise P5 needs."""
 MAX_NAME_LENGTH = 63
@@ -187,6 +190,14 @@ def validate_settings(settings: Settings, peer_count: int) -> None:
     for option, count in (("--keep-rounds", settings.keep_rounds), ("--keep-every", settings.keep_every)):
         if count and not 0 < count <= MAX_KEPT_ROUND_COUNT:
             raise ConfigurationError(f"{option} must be from 0 to {MAX_KEPT_ROUND_COUNT}, not {count}")
+    if (
+        rate := settings.server_learning_rate
+    ) is not msgspec.UNSET and not 0 < rate <= MAX_SERVER_LEARNING_RATE:
+        raise ConfigurationError(
+            f"--server-learning-rate must be above 0 and at most {MAX_SERVER_LEARNING_RATE}, not {rate:g}"
+        )
+    if (momentum := settings.server_momentum) and not 0 < momentum < 1:
+        raise ConfigurationError(f"--server-momentum must be at least 0 and below 1, not {momentum:g}")
     if settings.keep_every and not settings.keep_rounds:
         raise ConfigurationError("--keep-every needs --keep-rounds, without which all rounds are kept")
     validate_max_staleness(settings.max_staleness, peer_count)
