@@ -56,7 +56,7 @@ class BatchBarrier:
         """Return the time from the acknowledgement of an own update to the hubs. A remote copy is on a hub."""
         context = self._context
         is_remote = len(context.site_peer_ids) == 1 or context.settings.has_remote_acknowledgement
-        return 0.0 if is_remote else self._transfers.estimate_wan_seconds()
+        return 0.0 if is_remote else self._transfers.estimate_site_seconds()
 
     async def wait_for_senders(
         self, base_round: int, is_root: bool, has_arrived: Callable[[UpdateKey], bool], arrived: Signal
@@ -108,7 +108,7 @@ class BatchBarrier:
         """
         context, current_plan = self._context, self._current_plan
         site_time = current_plan.open_time + get_tolerance_seconds(context.settings)
-        site_time -= self._transfers.get_stated_seconds()
+        site_time -= min(self._transfers.get_stated_seconds(), self._transfers.estimate_site_seconds())
         is_timed = start_time < site_time and count_stragglers(len(context.roster.members))
         return min(
             self._postpone_if_missed(current_plan.flush_time, start_time), site_time if is_timed else math.inf

@@ -51,6 +51,8 @@ class OfferReply(Message, frozen=True):
     conflicts: tuple[UpdateKey, ...] = ()
     progress_count: int = 0
     """The RelayProgress count for the vector's base round."""
+    site_upload: tuple[int, float] | None = None
+    """See Transfers.site_upload."""
 
 
 class WriteBlocks(Message, frozen=True):
@@ -84,6 +86,9 @@ class Transfers:
         self.chunk_layout = vector_store.chunk_layout
         self.measured_wan_seconds: float | None = None
         """How long the latest upload to the hubs needed for one vector."""
+        self.site_upload: tuple[int, float] | None = None
+        """The base round and the seconds of this site's latest measured upload. It spreads in the replies to offers,
+        since the root rotates, and trainers that start at different times would need several batches."""
         self.measured_uplink_seconds = 0.0
         """The part of such a time that the uplink has caused, and not a shard owner's downlink."""
         self.upload_count = 0
@@ -130,6 +135,14 @@ class Transfers:
     def estimate_wan_seconds(self) -> float:
         """Return the time for one vector on the uplink. The stated rate may be missing or too high."""
         return max(self.get_stated_seconds(), self.measured_wan_seconds or 0.0)
+
+    def record_site_upload(self, base_round: int, seconds: float) -> None:
+        if self.site_upload is None or base_round > self.site_upload[0]:
+            self.site_upload = base_round, seconds
+
+    def estimate_site_seconds(self) -> float:
+        """Return the time for this site's batch on the uplink, as all its peers estimate it."""
+        return self.site_upload[1] if self.site_upload else self.get_stated_seconds()
 
     def _get_slow_upload_seconds(self) -> float:
         context = self._context
@@ -322,6 +335,8 @@ class Transfers:
             offer = offer_type(manifest, kind, self._is_fenced(), branch_id, self.is_drained())
             reply, _ = await self._context.messenger.call(target, offer, OfferReply, may_forward=may_forward)
             self.progress.replica_counts[manifest.base_round][target] = reply.progress_count
+            if reply.site_upload and self._context.is_in_site(target):
+                self.record_site_upload(*reply.site_upload)
             return reply
 
         unsigned = msgspec.structs.replace(manifest, signatures=())
@@ -403,7 +418,7 @@ class Transfers:
             # The count also grows for a vector of the same base round that left before the disk hung.
             is_hung = self._vector_store.has_overdue_operation()
             count = 0 if is_hung else self.progress.read_count(manifest.base_round)
-            return OfferReply(True, progress_count=count), b""
+            return OfferReply(True, progress_count=count, site_upload=self.site_upload), b""
         return OfferReply(False, encode_bitmap(make_bitmap(list(entry.digests)))), b""
 
     async def _throttle_site_senders(self) -> None:

@@ -216,6 +216,7 @@ class Upload:
         context, transfers = self._context, self._transfers
         sites = {context.roster.all_by_id[owner].site for owner in self._shard_owners} - {context.member.site}
         transfers.measured_wan_seconds = seconds
+        transfers.record_site_upload(self._vector.manifest.base_round, seconds)
         if len(sites) > 1 or best_seconds < transfers.measured_uplink_seconds:
             transfers.measured_uplink_seconds = best_seconds
 

@@ -13,8 +13,8 @@ from hubfleet.aggregation.flush import count_stragglers, get_tolerance_seconds
 from hubfleet.consensus.liveness import LivenessTracker
 from hubfleet.coordinator.round_timing import RoundTiming
 
-GRACE_START_SHARE = 0.25
-"""The grace is as long as the training peers took to fall from this share of the live ones to the stragglers."""
+GRACE_SHARE = 0.25
+"""Of the time from the opening until only stragglers train. One heartbeat more covers the age of the flags."""
 UPLOAD_MARGIN = 1.25
 
 
@@ -26,8 +26,6 @@ class ArrivalTracker:
         self._liveness = liveness
         self._start_time = now
         self._on_time = timing.ledger.expected_peers
-        self._grace_start_time = now
-        self._grace_end_time = math.inf
         rates = sorted(member.uplink_bytes_per_second for member in timing.ledger.roster.members)
         self._uplink_bytes_per_second = rates[count_stragglers(len(rates))]
 
@@ -54,15 +52,16 @@ class ArrivalTracker:
             self._on_time |= liveness.get_contributing(now)
         training = self.get_awaited_peers(admission, now) & (liveness.training | ~liveness.pending)
         training_count, live_count = training.bit_count(), liveness.get_live_peers(now).bit_count()
-        if training_count > GRACE_START_SHARE * live_count:
-            self._grace_start_time = now
         if training_count > count_stragglers(live_count) or not is_liveness_check_over:
-            self.flush_time = self._grace_end_time = math.inf
-            return
-        self._grace_end_time = min(self._grace_end_time, 2 * now - self._grace_start_time)
-        tolerance_time = timing.open_time + get_tolerance_seconds(timing.settings)
-        flush_time = max(self._grace_end_time, tolerance_time) if training_count else now
-        self.flush_time = min(self.flush_time, flush_time)
+            self.flush_time = math.inf
+        elif not training_count:
+            self.flush_time = min(self.flush_time, now)
+        elif self.flush_time == math.inf:
+            grace_seconds = (
+                GRACE_SHARE * max(0.0, now - timing.open_time) + timing.settings.heartbeat_interval
+            )
+            tolerance_time = timing.open_time + get_tolerance_seconds(timing.settings)
+            self.flush_time = max(now + grace_seconds, tolerance_time)
 
     def get_close_time(self, admission: BatchAdmission, hubs: Sequence[int], now: float) -> float:
         """Return when the round stops waiting for the updates in transit, or infinity if it waits for all."""
@@ -70,6 +69,8 @@ class ArrivalTracker:
         straggler_count = count_stragglers(self._liveness.get_live_peers(now).bit_count())
         if not (straggler_count and arrived_count) or self.flush_time == math.inf:
             return math.inf
+        if not (in_transit_count := self.count_in_transit(admission, now)):
+            return max(self.flush_time, timing.open_time)
         size = sum(admission.accepted[0].chunk_sizes) or timing.vector_size
         link_seconds = size / self._uplink_bytes_per_second
         intake_seconds = timing.ledger.roster.estimate_intake_seconds(hubs, size)
@@ -77,7 +78,7 @@ class ArrivalTracker:
         early_seconds = min(link_seconds, max(0.0, timing.open_time - timing.commit_time))
         upload_seconds = UPLOAD_MARGIN * max(link_seconds, intake_seconds) - early_seconds
         # Closing delays each further update by a round, and waiting delays those that have arrived.
-        excess_ratio = (self.count_in_transit(admission, now) - straggler_count) / arrived_count
+        excess_ratio = (in_transit_count - straggler_count) / arrived_count
         round_seconds = max(timing.settings.round_period, now - timing.commit_time)
         wait_seconds = max(timing.settings.request_timeout + upload_seconds, excess_ratio * round_seconds)
         return max(self.flush_time, timing.open_time) + wait_seconds

@@ -1,0 +1,158 @@
+"""Trainers that start in time for the round's opening, and rounds that do not wait for their last few peers."""
+
+import contextlib
+
+import pytest
+
+from hubfleet.aggregation.flush import get_tolerance_seconds
+from hubfleet.ledger.roster import Settings
+from hubfleet.runtime.tasks import get_time
+from simulator import Simulation, Site
+from simulator.large_fleet import scale_flow_control
+from tests.simulation.fleets import create_config, run_to_round, wait_for_updates
+from tests.simulation.test_membership import submit_change
+
+SETTINGS = Settings(round_period=100.0, collect_timeout=60.0)
+TOLERANCE_SECONDS = get_tolerance_seconds(SETTINGS)
+SMALL_SITES = (Site(3, 100.0, 100.0), Site(2, 100.0, 100.0), Site(1, 100.0, 100.0))
+LARGE_SITES = (Site(12, 100.0, 100.0), Site(4, 100.0, 100.0), Site(4, 10.0, 100.0), Site(2, 100.0, 100.0))
+"""22 peers, so a round need not wait for one. The first site has two levels of relays."""
+HUNG_SECONDS = 1e9
+
+
+@contextlib.contextmanager
+def run_fleet(sites, settings=SETTINGS, model_bytes=1e6):
+    """Yield a fleet at the commit of round 1. The trainers take 5 to 26 s."""
+    config = create_config(
+        sites, settings=settings, has_timed_training=True, scaled_model_bytes=model_bytes, lan_mbit=1000.0
+    )
+    with scale_flow_control(config.byte_scale), Simulation(config) as simulation:
+        simulation.workload.sample_counts = [100] * len(simulation.hosts)
+        simulation.workload.fixed_training_times = {host: 26.0 - host.id for host in simulation.hosts}
+        run_to_round(simulation, 1)
+        yield simulation
+
+
+def measure_latencies(simulation, round_number):
+    """Return the seconds from each submission to the commit of round_number, by peer name and base round."""
+    history = simulation.history
+    simulation.run_until(lambda: round_number in history.views, 600, f"round {round_number}")
+    keys = [(update.peer, update.base_round) for update in history.views[round_number].updates]
+    return {
+        key: history.reports[round_number].time - history.submissions[key][-1].submit_time for key in keys
+    }
+
+
+def assert_prompt_round(simulation, round_number, hosts, max_seconds):
+    latencies = measure_latencies(simulation, round_number)
+    assert max(latencies[host.name, round_number - 1] for host in hosts) < max_seconds
+
+
+def test_updates_arrive_as_the_round_opens_and_the_period_stays():
+    with run_fleet(SMALL_SITES) as simulation:
+        for number in (2, 3, 4):
+            assert_prompt_round(simulation, number, simulation.hosts, 3.0)
+        reports = simulation.history.reports
+        assert reports[4].time - reports[2].time == pytest.approx(2 * SETTINGS.round_period, abs=2.0)
+
+
+def test_slow_site_starts_one_upload_earlier():
+    """Its upload takes 24 s."""
+    with run_fleet((*SMALL_SITES, Site(2, 10.0, 1000.0)), model_bytes=30e6) as simulation:
+        assert_prompt_round(simulation, 3, simulation.hosts[:6], 15.0)
+        assert_prompt_round(simulation, 3, simulation.hosts[6:], 24.0 + 15.0)
+
+
+@pytest.mark.parametrize("seconds_to_opening", [50.0, 15.0], ids=["before-training", "during-training"])
+def test_round_of_an_operators_change_does_not_move_the_schedule(seconds_to_opening):
+    with run_fleet(SMALL_SITES) as simulation:
+        open_time = simulation.now + simulation.call_peer(simulation.hosts[0], measure_seconds_to_opening)
+        simulation.run_for(open_time - seconds_to_opening - simulation.now)
+        submit_change(simulation, simulation.hosts[0], settings=SETTINGS)
+
+        latencies = measure_latencies(simulation, 3)
+
+        assert not simulation.history.views[2].updates
+        assert sorted(name for name, _ in latencies) == [host.name for host in simulation.hosts]
+        assert max(latencies.values()) < 4.0
+        assert simulation.history.reports[3].time == pytest.approx(open_time, abs=4.0)
+        assert_prompt_round(simulation, 4, simulation.hosts, 3.0)
+
+
+async def measure_seconds_to_opening(peer):
+    return peer.components.follower.open_time - get_time()
+
+
+def test_failover_and_restart_do_not_move_the_schedule():
+    with run_fleet(SMALL_SITES) as simulation:
+        simulation.run_for(10.0)
+        (coordinator,) = simulation.find_hosts_with_role("coordinator")
+        coordinator.kill()
+        simulation.run_for(20.0)
+        coordinator.start()
+        others = [host for host in simulation.hosts if host is not coordinator]
+        assert_prompt_round(simulation, 2, others, 3.0)
+        assert_prompt_round(simulation, 3, simulation.hosts, 3.0)
+
+
+def test_pause_is_not_measured_as_training_time():
+    with run_fleet(SMALL_SITES) as simulation:
+        for is_paused in (True, False):
+            request = submit_change(simulation, simulation.hosts[0], is_paused=is_paused)
+            simulation.run_until(lambda request=request: request.round, 60, "the change")
+            simulation.run_for(250.0 * is_paused)
+        for number in (request.round + 2, request.round + 3):
+            assert_prompt_round(simulation, number, simulation.hosts, 3.0)
+
+
+@pytest.mark.parametrize("straggler_id", [0, 5, 16])
+def test_hung_trainer_delays_the_others_by_the_tolerance(straggler_id):
+    with run_fleet(LARGE_SITES) as simulation:
+        straggler = simulation.hosts[straggler_id]
+        simulation.workload.fixed_training_times[straggler] = HUNG_SECONDS
+        others = [host for host in simulation.hosts if host is not straggler]
+        for number in (2, 3):
+            assert_prompt_round(simulation, number, others, TOLERANCE_SECONDS + 6.0)
+
+
+def test_hung_trainer_does_not_delay_rounds_without_a_period():
+    with run_fleet(LARGE_SITES, Settings(round_period=0.0)) as simulation:
+        simulation.workload.fixed_training_times[simulation.hosts[10]] = HUNG_SECONDS
+        others = [*simulation.hosts[:10], *simulation.hosts[11:]]
+        for number in (3, 4):
+            assert_prompt_round(simulation, number, others, 21.0 + 12.0)
+
+
+@pytest.mark.parametrize(("sites", "late_count"), [(SMALL_SITES, 1), (LARGE_SITES, 2)])
+def test_round_waits_while_over_5_percent_of_the_peers_train(sites, late_count):
+    with run_fleet(sites) as simulation:
+        simulation.workload.submit_delays = dict.fromkeys(simulation.hosts[:late_count], 30.0)
+        assert len(measure_latencies(simulation, 2)) == len(simulation.hosts)
+
+
+def test_late_update_is_included_and_its_trainer_makes_the_next_round():
+    with run_fleet(LARGE_SITES) as simulation:
+        straggler = simulation.hosts[3]
+        simulation.workload.submit_delays[straggler] = 20.0
+        assert (straggler.name, 1) not in measure_latencies(simulation, 2)
+        assert {(straggler.name, 1), (straggler.name, 2)} <= measure_latencies(simulation, 3).keys()
+
+
+def test_trainer_that_outlasts_the_period_is_included_every_time():
+    with run_fleet(LARGE_SITES) as simulation:
+        straggler, *others = simulation.hosts
+        simulation.workload.fixed_training_times[straggler] = 110.0
+        for number in (2, 3, 4):
+            assert_prompt_round(simulation, number, others, TOLERANCE_SECONDS + 6.0)
+        for base_round in (1, 2):
+            wait_for_updates(simulation, base_round, 1.0, [straggler])
+
+
+def test_site_below_its_stated_rate_is_included_without_delaying_the_others():
+    """Its upload takes 64 s instead of 3 s. Once the site has measured that, it starts early enough."""
+    with run_fleet((*LARGE_SITES[:3], Site(2, 10.0, 100.0)), model_bytes=4e6) as simulation:
+        simulation.network.site_ports[3].uplink.set_rate(0.5)
+        for number in (2, 3, 4):
+            assert_prompt_round(simulation, number, simulation.hosts[:20], 12.0)
+        wait_for_updates(simulation, 1, 1.0)
+        assert_prompt_round(simulation, 4, simulation.hosts[20:], 64.0 + 12.0)
