@@ -84,6 +84,11 @@ CASES = {
     "stall": (*[{"hubfleet_round": list_rounds(7)}] * 2, ["NoCommit"]),
     "slow round": (*[{"hubfleet_round": change_at(31, 1, 2)}] * 2, []),
     "empty rounds": ({"hubfleet_round_updates": 0}, ISOLATED, ["EmptyRounds"]),
+    "paused": (
+        *[{"hubfleet_round_updates": 0, "hubfleet_paused": 1, "hubfleet_held_update_staleness_rounds": 6}]
+        * 2,
+        [],
+    ),
     "no quorum": (ISOLATED, ISOLATED, ["NoCommit", "NoQuorum"]),
     "heard majority cannot vote": (*[{"hubfleet_has_quorum": 0}] * 2, ["NoQuorum"]),
     "short rounds between two scrapes": (
