@@ -17,7 +17,6 @@ from simulator import store
 from simulator.arithmetic import ArithmeticFault, FaultyKernels
 from simulator.config import FleetConfig
 from simulator.connectivity import Connectivity
-from simulator.deltas import TENSOR_NAME as TENSOR_NAME
 from simulator.deltas import create_weights
 from simulator.history import History
 from simulator.host import Host

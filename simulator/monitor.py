@@ -15,6 +15,7 @@ from simulator.checkers.p3_exactly_once import ExactlyOnceChecker
 from simulator.checkers.p4_catch_up import CatchUpChecker
 from simulator.checkers.p5_progress import ProgressChecker
 from simulator.checkers.removal import RemovalChecker
+from simulator.checkers.rounded_tensor import RoundedTensorChecker
 from simulator.checkers.stable_path import StablePathChecker
 from simulator.fleet import Fleet
 from simulator.history import RoundReport
@@ -29,6 +30,7 @@ class Monitor:
             AgreementChecker(fleet),
             DurabilityChecker(fleet),
             self.exactly_once,
+            RoundedTensorChecker(fleet),
             CatchUpChecker(fleet),
             self.progress,
             FencingChecker(fleet),

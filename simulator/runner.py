@@ -30,6 +30,7 @@ from simulator.faults.injector import (
     get_copy_weights,
 )
 from simulator.faults.links import drop_large_frames
+from simulator.faults.precision import draw_precision
 from simulator.faults.replacements import ReplacementFaults
 from simulator.faults.restores import erase_majority
 from simulator.faults.retention import RetentionFaults
@@ -64,6 +65,9 @@ FIRST_REPLACEMENT_FAULT_SEED = 1_000_000_000
 """Lower seeds lack `hubfleet model set`."""
 FIRST_CONTROL_FAULT_SEED = 1_100_000_000
 """Lower seeds lack pins, config, pauses, the retention settings and signing keys."""
+FIRST_COMPACT_SEED = 1_200_000_000
+"""Lower seeds are exact throughout."""
+DENSE_TENSOR_PROBABILITY = 0.7
 
 
 @dataclass(frozen=True)
@@ -77,6 +81,7 @@ class SeedResult:
     has_lost_stores: bool
     """Whether the faults have destroyed so many stores that no progress is promised."""
     faults: tuple[str, ...]
+    compact_round_count: int
     change_count: int
     """Of the roster and the settings, committed."""
     pruned_round_count: int
@@ -115,6 +120,7 @@ def run_seed(
         config = add_spares(config, change_rng)
     if has_site_faults := seed >= FIRST_SITE_FAULT_SEED or destroy_site.__name__ in fault_names:
         config = draw_acknowledgement(config, random.Random(f"{seed}/acknowledgement"))
+    config = _draw_precision(seed, config, fault_names)
     absence_rng = random.Random(f"{seed}/absence")
     if has_absence := _draw_absence(seed, config, absence_rng, fault_names):
         settings = msgspec.structs.replace(config.settings, max_staleness=absence_rng.choice((0, 1, 4)))
@@ -157,6 +163,9 @@ def run_seed(
             control_context = FaultContext(simulation, "controls")
             weights = get_control_weights(ControlFaults(control_context, simulation.operator, retention))
             injectors.append(FaultInjector(control_context, weights, fault_names))
+        if changes and config.dense_value_count:
+            weights = {changes.change_precision: 1.0}
+            injectors.append(FaultInjector(FaultContext(simulation, "precision"), weights, fault_names))
         if has_absence:
             injectors.append(FaultInjector(FaultContext(simulation, "absence"), {}))
             injectors[-1].start_once(leave_with_updates, 1.0, 5 * context.round_time)
@@ -176,6 +185,7 @@ def _run_recovery_seed(
     seed: int, timeline: TextIO | None, has_peer_logs: bool, fault_names: Collection[str]
 ) -> SeedResult:
     start_time, config = time.process_time(), generate_recovery_config(random.Random(f"{seed}/config"))
+    config = _draw_precision(seed, config, fault_names)
     with Simulation(config, seed, timeline, has_peer_logs) as simulation:
         simulation.write_line("scenario", str(config))
         run = RecoveryRun(simulation, fault_names)
@@ -205,6 +215,7 @@ def _collect_result(
         included_update_count=len(exactly_once.acknowledgements.keys() & exactly_once.included_rounds.keys()),
         has_lost_stores=simulation.has_lost_stores,
         faults=tuple(fault for injector in injectors for fault in injector.started_faults),
+        compact_round_count=sum(view.precision == "compact" for view in simulation.history.views.values()),
         change_count=len(simulation.membership.versions) - 1,
         pruned_round_count=simulation.membership.versions[-1].pruned_round_count,
         renewed_peer_count=max(
@@ -218,6 +229,13 @@ def _collect_result(
         violation=_describe_violation(violation) if violation else None,
         violation_traceback="".join(traceback.format_exception(cause)) if cause else None,
     )
+
+
+def _draw_precision(seed: int, config: FleetConfig, fault_names: Collection[str]) -> FleetConfig:
+    rng = random.Random(f"{seed}/precision")
+    is_drawn = seed >= FIRST_COMPACT_SEED and rng.random() < DENSE_TENSOR_PROBABILITY
+    is_named = ChangeFaults.change_precision.__name__ in fault_names
+    return draw_precision(config, rng) if is_drawn or is_named else config
 
 
 def _draw_absence(seed: int, config: FleetConfig, rng: random.Random, fault_names: Collection[str]) -> bool:

@@ -13,8 +13,8 @@ from hubfleet.views import RoundView, UpdateView
 from simulator import store
 from simulator.checkers.base import Checker
 from simulator.checkers.update_limits import LimitModel
-from simulator.deltas import NEGLIGIBLE_VALUE
-from simulator.fleet import TENSOR_NAME, Fleet
+from simulator.deltas import NEGLIGIBLE_VALUE, TENSOR_NAME, compute_coordinate_value
+from simulator.fleet import Fleet
 from simulator.history import Submission
 from simulator.host import Host
 
@@ -204,7 +204,7 @@ class ExactlyOnceChecker(Checker):
                     * update.capped_sample_count
                     / math.sqrt(view.round - update.base_round)
                 )
-                term = weight * submission.value / total_sample_count
+                term = weight * compute_coordinate_value(self.fleet.config, submission) / total_sample_count
                 expected[submission.coordinate] += term
                 magnitude[submission.coordinate] += abs(term)
         self._weights = safetensors.numpy.load(bytes(model))[TENSOR_NAME].astype(np.float64)

@@ -12,6 +12,8 @@ MAX_COUNT_RATIO = 100
 MAX_MEDIAN_RATIO = 15
 SPREAD_EXPONENT = 8
 NORM_ERROR = 1e-6
+DENSE_NORM_ERROR = 1e-5
+"""Of a norm that sums thousands of float32 squares. That of a single value is exact."""
 MEMORY_PRECISION = 1.003
 """A record remembers the norm of a peer that is not in the round to within this factor."""
 
@@ -41,6 +43,7 @@ class LimitModel:
                 self._max_ordinary_value = max(self._max_ordinary_value, abs(submission.value))
         low, high, widening = self._bound_count_limit(view.round) if pairs else (0, 0, 1)
         max_norm = self._fleet.membership.get_version(view.round).settings.max_update_norm or math.inf
+        norm_error = DENSE_NORM_ERROR if self._fleet.config.dense_value_count else 0.0
         uncapped = sum(
             item.sample_count for item in view.updates if item.capped_sample_count == item.sample_count
         )
@@ -55,13 +58,13 @@ class LimitModel:
             if not is_count_right:
                 yield f"has the wrong count in {update}: 100 medians are {low} to {high}, the others {uncapped}"
             effective_value = abs(submission.value) * update.clip_factor
-            if abs(submission.value) <= max_norm:
+            if abs(submission.value) * (1 + norm_error) <= max_norm:
                 if not submission.is_absurd and update.clip_factor != 1:
                     yield f"clips the ordinary {update}"
             elif (
-                not (0 if submission.is_absurd else 1 - NORM_ERROR)
+                not (0 if submission.is_absurd else 1 - NORM_ERROR - norm_error)
                 < effective_value / max_norm
-                < 1 + NORM_ERROR
+                < 1 + NORM_ERROR + norm_error
             ):
                 yield f"scales {submission} to {effective_value}, and max_update_norm is {max_norm}"
             is_limited = 0 < effective_value <= self._get_max_value()

@@ -1,0 +1,123 @@
+"""Random runs in the compact precision, and the planted bugs that its checks must find."""
+
+import numpy as np
+import pytest
+
+from hubfleet.codec import quantization
+from hubfleet.ledger.roster import Precision, Settings
+from simulator import FleetConfig, Simulation, Violation, create_sites
+from simulator import workload as workload_module
+from simulator.runner import FIRST_COMPACT_SEED, run_seed
+
+CONFIG = FleetConfig(
+    create_sites(3, 2, 1),
+    Settings(round_period=0.0, collect_timeout=15.0, precision=Precision.COMPACT),
+    irregular_update_probability=0.0,
+    dense_value_count=8192,
+)
+
+
+@pytest.mark.parametrize("seed", range(FIRST_COMPACT_SEED, FIRST_COMPACT_SEED + 24))
+def test_seed_has_no_violation(seed):
+    assert run_seed(seed).violation is None, f"replay with: python -m simulator replay {seed} --log"
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_switches_with_pending_updates_have_no_violation(seed):
+    result = run_seed(seed, (5, 9), change_probability=1.0, fault_names=["change_precision"])
+
+    assert result.violation is None
+    assert 0 < result.compact_round_count < result.round_count
+
+
+def run_rounds():
+    with Simulation(CONFIG) as simulation:
+        simulation.start_all()
+        simulation.wait_for_round(12)
+        simulation.finish()
+        return simulation.history.views
+
+
+def plant_rounding(monkeypatch, get_dither):
+    """The planted rounding reports its true squared error, so only its bias can show it."""
+
+    def round_values(values, step, rng, codes, output):
+        codes[:] = np.floor(values / step + get_dither(rng, len(values)))
+        quantization.scale_codes(codes, step, output)
+        return float(np.square(output - values).sum())
+
+    monkeypatch.setattr(quantization, "round_values", round_values)
+
+
+def plant_floor(monkeypatch):
+    plant_rounding(monkeypatch, lambda rng, count: 0.0)
+
+
+def plant_rounding_to_nearest(monkeypatch):
+    plant_rounding(monkeypatch, lambda rng, count: 0.5)
+
+
+def plant_constant_seed(monkeypatch):
+    plant_rounding(monkeypatch, lambda rng, count: np.random.default_rng(0).random(count))
+
+
+def plant_understated_bound(monkeypatch):
+    round_values = quantization.round_values
+    monkeypatch.setattr(quantization, "round_values", lambda *arguments: 0.7 * round_values(*arguments))
+
+
+def plant_unreported_rounding(monkeypatch):
+    round_values = quantization.round_values
+    monkeypatch.setattr(quantization, "round_values", lambda *arguments: 0 * round_values(*arguments))
+
+
+def plant_update_factor(monkeypatch, factor, part):
+    """The fleet sums factor times a part of one update, which its record lists as usual."""
+    create_delta = workload_module.create_delta
+
+    def create_scaled_delta(config, submission):
+        vector = create_delta(config, submission)
+        if (submission.peer, submission.base_round) == ("p0", 3):
+            vector[part] *= factor
+        return vector
+
+    monkeypatch.setattr(workload_module, "create_delta", create_scaled_delta)
+
+
+def plant_dropped_update(monkeypatch):
+    plant_update_factor(monkeypatch, 0, slice(None))
+
+
+def plant_doubled_update(monkeypatch):
+    plant_update_factor(monkeypatch, 2, slice(None))
+
+
+def plant_dropped_rounded_tensor(monkeypatch):
+    plant_update_factor(monkeypatch, 0, slice(CONFIG.coordinate_count, None))
+
+
+def test_every_round_with_updates_is_rounded():
+    views = [view for view in run_rounds().values() if view.updates]
+
+    assert len(views) >= 12
+    assert all(view.precision == "compact" and view.error_bounds for view in views)
+
+
+@pytest.mark.parametrize(
+    ("plant_bug", "message_pattern"),
+    [
+        (plant_floor, "precision .* (bias|the record's bound)"),
+        (plant_rounding_to_nearest, "precision .* bias"),
+        (plant_constant_seed, "precision .* (bias|the record's bound)"),
+        (plant_understated_bound, "precision .* the record's bound"),
+        (plant_unreported_rounding, "precision .* (no bound|the record's bound)"),
+        (plant_dropped_update, "P3 .* weight"),
+        (plant_doubled_update, "P3 .* weight"),
+        (plant_dropped_rounded_tensor, "precision .* the record's bound"),
+    ],
+)
+def test_planted_bug_is_found(monkeypatch, plant_bug, message_pattern):
+    plant_bug(monkeypatch)
+
+    with pytest.raises(Violation, match=message_pattern):
+        run_rounds()
