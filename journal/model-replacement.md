@@ -42,4 +42,4 @@ The layout is captured by some twenty components. Rather than swap it, a peer re
 | **Never adopt it: end the `Peer`, and pass the ledger to the next one** | Chosen. It equals a crash just before the commit arrives |
 
 A start from disk takes the same path: the first `Peer` has the provisioned format, reads the state file, and ends before it writes anything.
-The whole fleet restarts within a second, so every link is dialled again. That cost was not measured above 50 peers.
+The whole fleet restarts within a second, so every link is dialled again. That cost was not measured above 35 simulated peers.

@@ -65,6 +65,8 @@ FIRST_REPLACEMENT_FAULT_SEED = 1_000_000_000
 """Lower seeds lack `hubfleet model set`."""
 FIRST_CONTROL_FAULT_SEED = 1_100_000_000
 """Lower seeds lack pins, config, pauses, the retention settings and signing keys."""
+FIRST_SERVER_STEP_SEED = 1_300_000_000
+"""Lower seeds lack the server's learning rate and momentum."""
 FIRST_COMPACT_SEED = 1_200_000_000
 """Lower seeds are exact throughout."""
 DENSE_TENSOR_PROBABILITY = 0.7
@@ -158,6 +160,8 @@ def run_seed(
         if fault_names or seed >= FIRST_REPLACEMENT_FAULT_SEED:
             faults = ReplacementFaults(simulation.operator)
             weights = {faults.roll_back_model: 1.0, faults.set_model_file: 1.0}
+            if fault_names or seed >= FIRST_SERVER_STEP_SEED:
+                weights[faults.change_server_step] = 2.0
             injectors.append(FaultInjector(FaultContext(simulation, "replacements"), weights, fault_names))
         if fault_names or seed >= FIRST_CONTROL_FAULT_SEED:
             control_context = FaultContext(simulation, "controls")

@@ -12,6 +12,7 @@ from hubfleet.runtime.buffers import Buffer
 from hubfleet.views import RoundView, UpdateView
 from simulator import store
 from simulator.checkers.base import Checker
+from simulator.checkers.server_step import ServerStepModel
 from simulator.checkers.update_limits import LimitModel
 from simulator.deltas import NEGLIGIBLE_VALUE, TENSOR_NAME, compute_coordinate_value
 from simulator.fleet import Fleet
@@ -60,6 +61,7 @@ class ExactlyOnceChecker(Checker):
         self._unsettled: dict[str, Acknowledgement] = {}
         self._weights = np.zeros(fleet.config.coordinate_count)
         self._limits = LimitModel(fleet)
+        self._server_step = ServerStepModel(fleet, self.report_violation)
         self._synced_hosts: dict[str, list[Host]] = {}
         fleet.durable_callbacks.append(self._note_copy)
 
@@ -193,7 +195,8 @@ class ExactlyOnceChecker(Checker):
             self.report_violation(f"round {view.round} does not have the model that the operator has chosen")
         if replacement:
             self._weights = safetensors.numpy.load(replacement)[TENSOR_NAME].astype(np.float64)
-        expected, magnitude = self._weights, np.abs(self._weights)
+        previous = self._weights
+        mean, magnitude = np.zeros_like(previous), np.abs(previous)
         total_sample_count = sum(update.capped_sample_count for update in view.updates)
         for update in view.updates:
             if submission := self.history.find_submission(
@@ -205,9 +208,11 @@ class ExactlyOnceChecker(Checker):
                     / math.sqrt(view.round - update.base_round)
                 )
                 term = weight * compute_coordinate_value(self.fleet.config, submission) / total_sample_count
-                expected[submission.coordinate] += term
+                mean[submission.coordinate] += term
                 magnitude[submission.coordinate] += abs(term)
         self._weights = safetensors.numpy.load(bytes(model))[TENSOR_NAME].astype(np.float64)
+        change, magnitude = self._server_step.compute_change(view, previous, self._weights, mean, magnitude)
+        expected = previous + change
         # Rounding errors scale with the terms, which may nearly cancel when a coordinate is used again.
         is_close = np.abs(self._weights - expected) <= 1e-6 * magnitude + NEGLIGIBLE_VALUE
         if not is_close.all():

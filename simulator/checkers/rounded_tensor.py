@@ -9,6 +9,7 @@ from hubfleet.runtime.buffers import Buffer
 from hubfleet.views import RoundView
 from promise_check.rounding import RoundingSeries, compute_rms
 from simulator.checkers.base import Checker
+from simulator.checkers.server_step import ServerStepModel
 from simulator.deltas import DENSE_TENSOR_NAME, NEGLIGIBLE_VALUE, create_dense_delta
 from simulator.fleet import Fleet
 from simulator.host import Host
@@ -24,6 +25,7 @@ class RoundedTensorChecker(Checker):
         super().__init__(fleet)
         self._weights = np.zeros(fleet.config.dense_value_count)
         self._series = RoundingSeries()
+        self._server_step = ServerStepModel(fleet, self.report_violation)
 
     def check_round_view(self, host: Host, view: RoundView) -> None:
         """An update keeps the encoding of its submission, which is later than its base round's commit."""
@@ -42,8 +44,7 @@ class RoundedTensorChecker(Checker):
             return
         previous = self._weights
         self._weights = safetensors.numpy.load(bytes(model))[DENSE_TENSOR_NAME].astype(np.float64)
-        if view.is_replaced:
-            return
+        previous = self._weights if view.is_replaced else previous
         change, magnitude = np.zeros_like(previous), np.abs(previous)
         total_sample_count = sum(update.capped_sample_count for update in view.updates)
         for update in view.updates:
@@ -54,6 +55,7 @@ class RoundedTensorChecker(Checker):
                 term = np.float64(factor) * create_dense_delta(self.fleet.config, submission)
                 change += term
                 magnitude += np.abs(term)
+        change, magnitude = self._server_step.compute_change(view, previous, self._weights, change, magnitude)
         errors, tolerances = self._weights - previous - change, EXACT_ERROR * magnitude + NEGLIGIBLE_VALUE
         if (bound := view.error_bounds.get(DENSE_TENSOR_NAME)) is not None:
             for message in self._series.list_violations(errors, change, bound, compute_rms(tolerances)):

@@ -1,5 +1,6 @@
-"""`hubfleet model set`: rollbacks, and files with other tensors."""
+"""`hubfleet model set`: rollbacks, and files with other tensors. Also the server's momentum, which it resets."""
 
+import msgspec
 import numpy as np
 import safetensors.numpy
 
@@ -33,6 +34,19 @@ class ReplacementFaults:
         rng, count = context.rng, context.fleet.config.coordinate_count
         extra_count = rng.choice((0, 1, rng.randrange(count // 2)))
         yield from self._submit(context, create_model(context.fleet, rng.randrange(4) / 8, extra_count), None)
+
+    def change_server_step(self, context: FaultContext) -> Steps:
+        rate, momentum = (
+            context.rng.choice((msgspec.UNSET, 0.5, 2.0)),
+            context.rng.choice((msgspec.UNSET, 0.5, 0.9, 0.9)),
+        )
+        settings = msgspec.structs.replace(
+            context.fleet.settings, server_learning_rate=rate, server_momentum=momentum
+        )
+        if hosts := self._operator.list_current_hosts():
+            via = context.rng.choice(hosts)
+            self._operator.submit(via, self._operator.sign_change(via, settings=settings))
+            yield from disturb_change(context)
 
     def _submit(self, context: FaultContext, model: bytes, source_round: int | None) -> Steps:
         """The peer with the only copy may stop at any time after the upload."""
