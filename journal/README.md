@@ -31,6 +31,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Replacing a coordinator](failover.md)
 - [Senders reported healthy hubs as slow](false-slow-hubs.md)
 - [The round as one state machine](round-state-machine.md)
+- [Timed training, and rounds that do not wait for the last few](timed-training.md)
 - [Why a withheld promise needs no change of the model](withheld-promise.md)
 
 ## Updates and their copies

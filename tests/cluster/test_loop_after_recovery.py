@@ -40,12 +40,12 @@ def create_round_to_abandon(create_workload):
 def test_loop_trains_on_the_recovered_history(create_workload, monkeypatch, sample_count):
     workload, name, abandoned_round, recover_fleet = create_round_to_abandon(create_workload)
     code = re.search(r"## Client\n.*?```python\n(.*?)```", GUIDE_PATH.read_text(), re.DOTALL)[1]
-    base_rounds, wait_for_model = [], Client.wait_for_model
+    base_rounds, wait_for_training = [], Client.wait_for_training
 
     def wait_for_two_models(client, min_round):
         if len(base_rounds) == 2:
             raise LoopEndedError
-        model = wait_for_model(client, min_round, TIMEOUT_SECONDS)
+        model = wait_for_training(client, min_round, TIMEOUT_SECONDS)
         base_rounds.append(model.round)
         return model
 
@@ -55,7 +55,7 @@ def test_loop_trains_on_the_recovered_history(create_workload, monkeypatch, samp
             return weights, sample_count
         return weights, 10
 
-    monkeypatch.setattr(Client, "wait_for_model", wait_for_two_models)
+    monkeypatch.setattr(Client, "wait_for_training", wait_for_two_models)
     with pytest.raises(LoopEndedError):
         path = workload.fleet.get_peer_directory(name)
         exec(code.replace("fleet/peers/north-1", str(path)), variables := {"train": train})
@@ -66,7 +66,7 @@ def test_loop_trains_on_the_recovered_history(create_workload, monkeypatch, samp
         workload.fleet.clients[other].skip_round(base_rounds[1])
     wait_until(lambda: client.get_update_status(variables["update_id"]).state == "committed", "the inclusion")
     with pytest.raises(TimeoutError):  # Only the first call after the recovery returns a lower round.
-        wait_for_model(client, abandoned_round + 1, 1.0)
+        wait_for_training(client, abandoned_round + 1, 1.0)
     with pytest.raises(InvalidUpdateError, match="in the future"):
         client.skip_round(abandoned_round + 1)
 
@@ -75,7 +75,7 @@ def test_loop_trains_on_the_recovered_history(create_workload, monkeypatch, samp
 def test_lower_round_of_a_rolled_back_or_fenced_peer_is_not_returned(monkeypatch, state, is_voter):
     client, status = Client("127.0.0.1:1"), Mock(round=5, state="active", is_voter=True)
     monkeypatch.setattr(client, "_get_json", Mock(return_value=status))
-    monkeypatch.setattr(client, "_download_model", Mock())
+    monkeypatch.setattr(client, "_download_model", Mock(return_value=(b"", {})))
     monkeypatch.setattr("hubfleet.api.client.client.decode_file", Mock())
     assert client.wait_for_model().round == 5
     status.configure_mock(round=4, state=state, is_voter=is_voter)

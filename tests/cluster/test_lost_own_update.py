@@ -6,10 +6,8 @@ import pytest
 
 from tests.cluster.workload import WorkloadFactory
 
-WAITS_FOR_OWNER = pytest.mark.xfail(raises=AssertionError, reason="the site waits for the owner's update")
 
-
-@pytest.mark.parametrize("is_wiped", [False, pytest.param(True, marks=WAITS_FOR_OWNER)])
+@pytest.mark.parametrize("is_wiped", [False, True])
 def test_peer_that_returns_without_its_update_does_not_delay_the_round(
     create_workload: WorkloadFactory, is_wiped: bool
 ) -> None:
