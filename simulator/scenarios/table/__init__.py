@@ -6,12 +6,13 @@ from simulator.scenarios.table import (
     capacity,
     catch_up,
     commit_gap,
+    compact,
     failover,
     slow_links,
 )
 
 SCENARIOS = {
     f"{group.__name__.rpartition('.')[2].replace('_', '-')}/{scenario.name}": scenario
-    for group in (aggregation, failover, slow_links, commit_gap, catch_up, black_holes, capacity)
+    for group in (aggregation, failover, slow_links, commit_gap, catch_up, black_holes, capacity, compact)
     for scenario in group.list_scenarios()
 }
