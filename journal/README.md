@@ -159,6 +159,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [SIGTERM did not end a peer whose disk hung](sigterm-behind-a-hung-read.md)
 - [Pins, config, the pause and signing keys](model-pins.md)
 - [Replacing the model of a running fleet](model-replacement.md)
+- [Server learning rate and momentum](server-momentum.md)
 - [Retention as a setting](retention-setting.md)
 - [The stable path](stable-path.md)
 - [The working space was counted in model files and bytes](working-space-units.md)
