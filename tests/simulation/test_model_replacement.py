@@ -1,18 +1,22 @@
 """`hubfleet model set` in a simulated fleet. Simulation.finish checks every model and the state of every update."""
 
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import replace
+from unittest import mock
 
 import pytest
 
 from hubfleet.ledger.roster import Settings
 from hubfleet.ledger.settled import SettledKeys
+from hubfleet.model.header import extract_header
 from simulator import FleetConfig, Simulation, store
 from simulator.config import Site, create_sites
 from simulator.faults.replacements import create_model
+from simulator.recovery import RecoveryOperator
 from simulator.runner import run_seed
 from simulator.violation import Violation
-from tests.simulation.fleets import run_to_round
+from tests.simulation import test_symbols
+from tests.simulation.fleets import STALLABLE_OPTIONS, run_to_round, stall_downloads
 
 FAULT_NAMES = ("roll_back_model", "set_model_file")
 FAST_CONFIG = FleetConfig(create_sites(3, 3, 2), irregular_update_probability=0.0)
@@ -168,3 +172,49 @@ def test_checker_finds_an_included_update_of_the_replaced_model(monkeypatch):
     with pytest.raises(Violation, match=r"includes .* with staleness"), run_fleet() as simulation:
         simulation.run_for(2.0)
         set_model(simulation, simulation.hosts[0], *choose_model(simulation, "rollback"))
+
+
+@pytest.mark.parametrize("is_new", [False, True], ids=["old size", "new size"])
+def test_symbols_restore_the_rounds_of_both_sizes(is_new):
+    with test_symbols.run_fleet() as simulation:
+        round_number = set_model(simulation, simulation.hosts[0], *choose_model(simulation, "file"))
+        simulation.wait_for_round(round_number + 1, simulation.hosts)
+        simulation.run_until(
+            lambda: len(simulation.list_round_replicas(round_number)) == 5, 600.0, "the archive"
+        )
+        test_symbols.assert_round_survives_a_minority(simulation, round_number if is_new else 1)
+
+
+@pytest.mark.parametrize("has_new_model", [True, False], ids=["new model survives", "only its record"])
+def test_recovery_after_a_change_of_the_format(has_new_model):
+    config = replace(FAST_CONFIG, **STALLABLE_OPTIONS)
+    with Simulation(config) as simulation:
+        run_to_round(simulation, 3)
+        survivors, lost = simulation.hosts[:3], simulation.hosts[3:]
+        model, _ = choose_model(simulation, "file")
+        with ExitStack() as stack:
+            for host in () if has_new_model else survivors:
+                stack.enter_context(stall_downloads(simulation, host))
+            round_number = set_model(simulation, lost[0], model)
+            simulation.run_until(
+                lambda: all(host.is_running and host.ledger.round >= round_number for host in survivors),
+                60.0,
+                "the record",
+            )
+            if has_new_model:
+                simulation.wait_for_round(round_number, survivors)
+            simulation.monitor.checkers.clear()
+            simulation.scheduler.ignored_checkers |= {"P2", "P3", "S1"}
+            for host in lost:
+                host.lose_power()
+        simulation.run_for(30.0)
+
+        RecoveryOperator(simulation, mock.Mock()).start_command(survivors[0])
+        simulation.run_until(
+            lambda: all(host.ledger.roster.timeline for host in survivors), 300.0, "the recovery"
+        )
+        last_round = survivors[0].ledger.round + 3
+        simulation.wait_for_round(last_round, survivors)
+        header = extract_header(model) if has_new_model else simulation.genesis.model_header
+        assert {host.peer.layout.header for host in survivors} == {header}
+        assert len(simulation.call_peer(survivors[0], lambda peer: peer.get_round(last_round)).updates) == 3
