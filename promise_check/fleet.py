@@ -86,16 +86,20 @@ class Fleet:
         return [peer for peer in self.members if self.sites[peer] == site]
 
     def _record_copies(self, status: dict) -> None:
-        def has_copy(peer: str) -> bool:
-            for name in ("rounds", "archive"):
-                path = (
-                    self.get_data_directory(peer)
-                    / name
-                    / f"{status['round']:010}-{status['model_hash']}.safetensors"
-                )
+        def has_copy(
+            peer: str, round_number: int = status["round"], model_hash: str = status["model_hash"]
+        ) -> bool:
+            """A copy is a whole model, or a delta whose parent has a copy."""
+            directory, name = self.get_data_directory(peer), f"{round_number:010}-{model_hash}"
+            for path in (
+                f"rounds/{name}.safetensors",
+                f"archive/{name}.safetensors",
+                f"rounds/{name}.checkpoint",
+            ):
                 with contextlib.suppress(FileNotFoundError):
-                    return hashlib.sha256(path.read_bytes()).hexdigest() == status["model_hash"]
-            return False
+                    return hashlib.sha256((directory / path).read_bytes()).hexdigest() == model_hash
+            parent_hashes = [path.name.split("-")[2] for path in directory.glob(f"rounds/{name}-*.delta")]
+            return any(has_copy(peer, round_number - 1, item) for item in parent_hashes)
 
         copies = list(itertools.islice(filter(has_copy, self.sites), 5))
         self.recorder.append("copies", round=status["round"], copy_count=len(copies))

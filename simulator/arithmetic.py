@@ -16,6 +16,7 @@ from unittest import mock
 
 import numpy as np
 
+from hubfleet.model import arithmetic
 from hubfleet.model.header import Array
 from hubfleet.model.layout import Layout
 from hubfleet.runtime.buffers import Buffer
@@ -51,7 +52,9 @@ class FaultyKernels:
             return
         self._is_installed, patches = True, self._patches
         patches.enter_context(mock.patch.object(Layout, "sum_weighted", self._wrap_sum(Layout.sum_weighted)))
-        patches.enter_context(mock.patch.object(Layout, "apply_delta", self._wrap_apply(Layout.apply_delta)))
+        patches.enter_context(
+            mock.patch.object(arithmetic, "add_values", self._wrap_addition(arithmetic.add_values))
+        )
         # The checkers run on the hosts' loops too, and keep the true hashlib.
         faulty_hashlib = types.SimpleNamespace(**vars(hashlib) | {"sha256": self._create_sha256})
         for name, module in list(sys.modules.items()):
@@ -83,21 +86,18 @@ class FaultyKernels:
 
         return sum_wrongly
 
-    def _wrap_apply(self, apply_delta: Callable[..., Buffer]) -> Callable[..., Buffer]:
-        def apply_wrongly(layout: Layout, model: Buffer, *args: Any, **options: Any) -> Buffer:
-            result = apply_delta(layout, model, *args, **options)
-            if (fault := self._draw_fault("model")) is None:
-                return result
-            expected = bytes(result)
-            name, values = fault.rng.choice(list(layout.decode_weights(result).items()))
-            if fault.rng.random() < 0.5:
-                _change_value(fault.rng, values.reshape(-1))
-            else:
-                values[...] = layout.decode_weights(model)[name]
-            fault.error_count += bytes(result) != expected
-            return result
+    def _wrap_addition(self, add_values: Callable[..., None]) -> Callable[..., None]:
+        def add_wrongly(base: Array, delta: Array, output: Array, *args: Any) -> None:
+            add_values(base, delta, output, *args)
+            if fault := self._draw_fault("model"):
+                expected = output.tobytes()
+                if fault.rng.random() < 0.5:
+                    _change_value(fault.rng, output)
+                else:
+                    output[...] = base
+                fault.error_count += output.tobytes() != expected
 
-        return apply_wrongly
+        return add_wrongly
 
     def _create_sha256(self, data: Buffer = b"") -> Any:
         hasher = hashlib.sha256(data)

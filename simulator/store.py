@@ -3,9 +3,19 @@
 import hashlib
 import json
 import re
+from collections.abc import Iterable
 from contextlib import suppress
 from functools import lru_cache
+from itertools import pairwise
 
+from hubfleet.codec.chunks import ChunkCodec
+from hubfleet.model.arithmetic import (
+    add_values,  # Bound here, so that no arithmetic fault reaches the checkers.
+)
+from hubfleet.model.header import extract_header
+from hubfleet.model.layout import Layout
+from hubfleet.storage.durable import decode_with_checksum
+from hubfleet.store.deltas import Trailer
 from simulator.filesystem import FileSystem
 from simulator.inode import Inode
 
@@ -18,12 +28,19 @@ VECTOR_PREFIXES = ("scratch/", "updates/")
 PREFIXES = (*VECTOR_PREFIXES, "rounds/", "archive/", STATE_PATH, CHANGES_PATH, STABLE_PATH)
 
 _ROUND_DIRECTORIES = ("rounds", "archive")
-_MODEL_PATH_PATTERN = re.compile(r"(?:rounds|archive)/([0-9]{10})-([0-9a-f]{64})\.safetensors")
+_MODEL_SUFFIX_PATTERN = r"(?:\.safetensors|\.checkpoint|-[0-9a-f]{64}-[0-9]+\.delta)"
+_MODEL_PATH_PATTERN = re.compile(r"(?:rounds|archive)/([0-9]{10})-([0-9a-f]{64})" + _MODEL_SUFFIX_PATTERN)
 _SYMBOL_PATH_PATTERN = re.compile(r"symbols/([0-9]{10})-([0-9]+)\.symbols")
 
 
 def get_model_paths(round_number: int, model_hash: str) -> list[str]:
     return [f"{directory}/{round_number:010}-{model_hash}.safetensors" for directory in _ROUND_DIRECTORIES]
+
+
+def list_model_paths(paths: Iterable[str], round_number: int, model_hash: str) -> list[str]:
+    """Return those of paths that store the model: whole, as a checkpoint or as a delta."""
+    name = f"/{round_number:010}-{model_hash}"
+    return sorted(path for path in paths if name in path and parse_model_path(path))
 
 
 def get_record_paths(round_number: int) -> list[str]:
@@ -58,7 +75,9 @@ def count_symbols(files: FileSystem) -> dict[int, int]:
 
 def has_model_sized_content(path: str) -> bool:
     """Return whether path is a model or a vector, whose true size FleetConfig.byte_scale gives."""
-    return path.startswith(VECTOR_PREFIXES) or ".safetensors" in path or ".symbols" in path
+    return path.startswith(VECTOR_PREFIXES) or any(
+        suffix in path for suffix in (".safetensors", ".checkpoint", ".delta", ".symbols")
+    )
 
 
 def list_state_inodes(files: FileSystem) -> list[Inode]:
@@ -94,9 +113,49 @@ def hash_model(model: bytes) -> str:
     return hashlib.sha256(model).hexdigest()
 
 
+def read_durable_chain(files: FileSystem, round_number: int, model_hash: str) -> tuple[bytes, int] | None:
+    """Return the model that the durable files alone yield, and how many deltas that takes."""
+    prefix = f"{round_number:010}-{model_hash}"
+    for path in (*get_model_paths(round_number, model_hash), f"rounds/{prefix}.checkpoint"):
+        if (data := files.read_durable(path)) and hash_model(data) == model_hash:
+            return data, 0
+    for name in files.list_directory("rounds") if files.find_inode("rounds") else ():
+        if (
+            name.startswith(prefix)
+            and name.endswith(".delta")
+            and (data := files.read_durable(f"rounds/{name}"))
+        ):
+            _, _, parent_hash, size = name.removesuffix(".delta").split("-")
+            parent = read_durable_chain(files, round_number - 1, parent_hash)
+            model = parent and _add_delta(parent[0], data, int(size))
+            if parent and model and hash_model(model) == model_hash:
+                return model, parent[1] + 1
+    return None
+
+
+@lru_cache(maxsize=256)
+def _add_delta(parent: bytes, content: bytes, size: int) -> bytes | None:
+    """Return None if the content of the delta file is damaged."""
+    try:
+        trailer, model = decode_with_checksum(content[size:], Trailer), bytearray(parent)
+        layout = Layout(extract_header(parent), trailer.kinds.statistics, trailer.kinds.ties)
+        if not (manifest := trailer.step.delta).chunk_digests:
+            return parent
+        codec, bounds = ChunkCodec(layout, manifest.chunk_size), pairwise(manifest.chunk_offsets)
+        vector = b"".join(
+            codec.decode(index, content[start:stop]) for index, (start, stop) in enumerate(bounds)
+        )
+        for values, delta, first_index in layout.iterate_pairs(model, 0, vector):
+            add_values(values.copy(), delta, values, trailer.step.round, first_index)
+    except (OSError, ValueError):
+        return None
+    layout.finish_addition(model, layout.list_statistics(parent))
+    return bytes(model)
+
+
 def read_durable_model(files: FileSystem, round_number: int, model_hash: str) -> bytes | None:
-    contents = (files.read_durable(path) for path in get_model_paths(round_number, model_hash))
-    return next((data for data in contents if data and hash_model(data) == model_hash), None)
+    chain = read_durable_chain(files, round_number, model_hash)
+    return chain[0] if chain else None
 
 
 def has_durable_model(files: FileSystem, round_number: int, model_hash: str) -> bool:

@@ -18,8 +18,12 @@ class Store:
         self._backup_path = peer_directory / "data.backup"
 
     def has_model(self, round_number: int, model_hash: str) -> bool:
-        """Return whether a file with the right content is on disk."""
+        """Return whether the whole model is on disk, or deltas that lead to it from a whole model that is."""
         for path in self._list_model_paths(round_number, model_hash):
+            if path.suffix == ".delta":
+                if self.has_model(round_number - 1, path.name.split("-")[2]):
+                    return True
+                continue
             with suppress(FileNotFoundError), path.open("rb") as file:
                 if hashlib.file_digest(file, "sha256").hexdigest() == model_hash:
                     return True
@@ -27,18 +31,27 @@ class Store:
 
     def get_write_time(self, round_number: int, model_hash: str) -> float | None:
         """Return the Unix time at which the file of that model was written, if there is one."""
-        for path in self._list_model_paths(round_number, model_hash):
+        for path in reversed(
+            self._list_model_paths(round_number, model_hash)
+        ):  # A delta precedes a checkpoint.
             with suppress(FileNotFoundError):
                 return path.stat().st_mtime
         return None
 
     def _list_model_paths(self, round_number: int, model_hash: str) -> list[Path]:
-        name = f"{round_number:010d}-{model_hash}.safetensors"
-        return [self.path / directory / name for directory in MODEL_DIRECTORIES]
+        name = f"{round_number:010d}-{model_hash}"
+        whole_paths = [self.path / directory / f"{name}.safetensors" for directory in MODEL_DIRECTORIES]
+        return [
+            *whole_paths,
+            self.path / "rounds" / f"{name}.checkpoint",
+            *self.path.glob(f"rounds/{name}-*.delta"),
+        ]
 
     def has_candidate(self, round_number: int) -> bool:
         """Return whether any model for round_number is on disk, committed or not."""
-        return any(self.path.glob(f"*/{round_number:010d}-*.safetensors"))
+        return any(
+            path.suffix in (".safetensors", ".delta") for path in self.path.glob(f"*/{round_number:010d}-*")
+        )
 
     def list_update_ids(self) -> list[str]:
         return [path.name for path in (self.path / "updates").glob("*") if path.suffix != ".tmp"]

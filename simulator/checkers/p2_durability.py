@@ -16,8 +16,9 @@ MIN_COPY_COUNT = 3
 ARCHIVE_COPY_COUNT = 5
 MIN_SYMBOL_FLEET_SIZE = 11
 REQUIRED_SYMBOL_COUNT = 1056
+MAX_CHAIN_LENGTH = 16
 RECENT_ROUND_COUNT = 2
-"""The latest rounds, which are whole on every peer."""
+"""The latest rounds, which every peer stores."""
 
 
 class DurabilityChecker(Checker):
@@ -34,13 +35,18 @@ class DurabilityChecker(Checker):
 
     def check_new_round(self, round_number: int) -> None:
         self._check_copy_count(round_number, f"{self.history.reports[round_number].peer} reports it")
-        paths = store.get_model_paths(round_number, self.history.reports[round_number].model_hash)
+        key = round_number, self.history.reports[round_number].model_hash
         for offset, rule in enumerate(("S3", "S1")):  # The roster that decided the round, and the next one.
             roster = self.fleet.membership.get_version(round_number + offset)
-            replicas = [host for host in roster.hosts if not host.synced_paths.isdisjoint(paths)]
+            replicas = [host for host in roster.hosts if store.list_model_paths(host.synced_paths, *key)]
             if len(replicas) < roster.quorum_size:
                 self.report_violation(
                     f"round {round_number} is reported, but only {replicas} ever stored it (rule {rule})"
+                )
+        for host in self._known_replicas[round_number]:
+            if (chain := store.read_durable_chain(host.disk.files, *key)) and chain[1] > MAX_CHAIN_LENGTH:
+                self.report_violation(
+                    f"the checkpoint of round {round_number} on {host} is {chain[1]} rounds old"
                 )
 
     def check_model(self, host: Host, view: RoundView, model: Buffer) -> None:
@@ -68,7 +74,7 @@ class DurabilityChecker(Checker):
                 ]:
                     conditions.append(f"P2: the pruned round {round_number} still has files on {hosts}")
             elif self._is_expired(round_number):
-                if replicas:
+                if replicas and round_number <= self.history.latest_round - RECENT_ROUND_COUNT:
                     conditions.append(f"P2: the expired round {round_number} still has models on {replicas}")
                 count = sum(any(map(host.disk.files.find_inode, record_paths)) for host in self.fleet.hosts)
                 if round_number > 0 and count < min(ARCHIVE_COPY_COUNT, len(self.fleet.hosts)):
@@ -130,12 +136,41 @@ class DurabilityChecker(Checker):
         report = self.history.reports.get(round_number)
         if not report or report.model_hash != model_hash:
             return
+        self._check_voter_state(host, path)
+        if not path.endswith(".safetensors") and store.has_durable_model(
+            host.disk.files, round_number, model_hash
+        ):
+            return
         if round_number < max(released_count, host.releasable_round_count):
             self._released_rounds.add(round_number)
         elif round_number not in self._released_rounds:
             self._check_copy_count(round_number, f"{host} removes {path}")
             if self._must_encode(host, round_number) and not self._has_symbols(host, round_number):
                 self.report_violation(f"{host} removes {path} without symbols of that round (rule S9)")
+
+    def _check_voter_state(self, host: Host, path: str) -> None:
+        """Rule S3: no removal breaks the chain of the round that host holds, or of a model that it may vote for."""
+        if host.damage_count or host.rollback_count or host.has_had_hardware_fault:
+            return
+        components = host.peer.components
+        for number in range(components.disseminator.held_round, host.ledger.round + 2):
+            for sha256 in components.store.list_models(number):
+                is_dependent = number > store.parse_round(path) or (
+                    path.endswith(".delta") and sha256.hex() in path.split("-")[1]
+                )
+                if is_dependent and not store.has_durable_model(host.disk.files, number, sha256.hex()):
+                    self.report_violation(
+                        f"{host} removes {path}, and cannot rebuild round {number} (rule S3)"
+                    )
+
+    def _has_lost_copy(self, host: Host, round_number: int, model_hash: str) -> bool:
+        """Return whether a disk fault has hit the model on host, or a file of its chain."""
+        if store.list_model_paths(host.destroyed_paths, round_number, model_hash):
+            return True
+        paths = store.list_model_paths(host.synced_paths, round_number, model_hash)
+        keys = filter(None, map(store.parse_model_path, host.destroyed_paths))
+        is_derived = any(path.endswith(".delta") for path in paths)
+        return is_derived and any(0 < round_number - number <= MAX_CHAIN_LENGTH for number, _ in keys)
 
     def _has_symbols(self, host: Host, round_number: int) -> bool:
         return round_number in store.count_symbols(host.disk.files)
@@ -155,12 +190,11 @@ class DurabilityChecker(Checker):
 
     def _check_copy_count(self, round_number: int, event: str) -> None:
         model_hash = self.history.reports[round_number].model_hash
-        paths = store.get_model_paths(round_number, model_hash)
         all_replicas = (
             host
             for host in self._iterate_hosts(round_number)
-            if not host.destroyed_paths.isdisjoint(paths)
-            or store.has_durable_model(host.disk.files, round_number, model_hash)
+            if store.has_durable_model(host.disk.files, round_number, model_hash)
+            or self._has_lost_copy(host, round_number, model_hash)
         )
         replicas = self._known_replicas[round_number] = list(itertools.islice(all_replicas, MIN_COPY_COUNT))
         if len(replicas) < MIN_COPY_COUNT:

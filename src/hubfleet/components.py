@@ -92,7 +92,6 @@ class PeerComponents:
             vector_store.calculator,
             state.report_error,
             elevator.get_ineligible_neighbours,
-            lambda round_number, hints: self.history.fetch_record(round_number, hints),
         )
         ShardReducer(context, vector_store, disseminator.server.publish_shard)
         placement = ReplicaPlacement(context.roster)

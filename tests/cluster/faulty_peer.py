@@ -11,6 +11,7 @@ import numpy as np
 from hubfleet.aggregation import admission
 from hubfleet.ledger import record
 from hubfleet.ledger.staleness import compute_coefficients
+from hubfleet.model import arithmetic
 from hubfleet.model.layout import Layout
 from hubfleet.service.process import run_peer
 
@@ -22,7 +23,11 @@ def flip_bit(data: bytes) -> bytes:
 def run_faulty_peer(peer_directory: Path, workload: Mapping[str, str]) -> None:
     """Each fault is consistent, so the peer agrees with its own results when it checks them again."""
     fault_path = Path(workload["fault_directory"]) / peer_directory.name
-    sum_weighted, apply_delta = Layout.sum_weighted, Layout.apply_delta
+    sum_weighted, add_values, finish_addition = (
+        Layout.sum_weighted,
+        arithmetic.add_values,
+        Layout.finish_addition,
+    )
     compute_block_digests = record.compute_block_digests
 
     computed_models = set()
@@ -36,11 +41,15 @@ def run_faulty_peer(peer_directory: Path, workload: Mapping[str, str]) -> None:
             np.frombuffer(result, np.uint8).fill(0)
         return result
 
-    def apply_wrongly(layout, model, delta, *arguments):
-        result = apply_delta(layout, model, delta, *arguments)
+    def add_wrongly(base, delta, output, *arguments):
+        add_values(base, delta, output, *arguments)
+        if has_fault("applied twice"):
+            add_values(output.copy(), delta, output, *arguments)
+
+    def record_model(layout, model, *arguments):
+        finish_addition(layout, model, *arguments)
         if has_fault("chunk digest"):
-            computed_models.add(bytes(result))
-        return apply_delta(layout, result, delta, *arguments) if has_fault("applied twice") else result
+            computed_models.add(bytes(model))
 
     def hash_wrongly(data=b""):
         hasher = hashlib.sha256(data)
@@ -58,7 +67,11 @@ def run_faulty_peer(peer_directory: Path, workload: Mapping[str, str]) -> None:
         return [(factor * first, factor * second) for first, second in compute_coefficients(*arguments)]
 
     admission.compute_coefficients = weight_wrongly
-    Layout.sum_weighted, Layout.apply_delta = sum_wrongly, apply_wrongly
+    Layout.sum_weighted, arithmetic.add_values, Layout.finish_addition = (
+        sum_wrongly,
+        add_wrongly,
+        record_model,
+    )
     record.compute_block_digests = digest_wrongly
     for name, module in list(sys.modules.items()):
         if name.startswith("hubfleet.") and vars(module).get("hashlib") is hashlib:

@@ -6,7 +6,7 @@ from unittest import mock
 
 import pytest
 
-from hubfleet.dissemination import disseminator as dissemination
+from hubfleet.dissemination.evaluation import ModelBuilder
 from tests.simulation.test_membership import PERIODIC, run_fleet
 
 
@@ -44,7 +44,7 @@ def test_restarted_peers_with_a_wrong_hash_and_no_model_to_test_it_on_do_not_obj
             for host in faulty:
                 host.start()
                 patches.enter_context(
-                    mock.patch.object(host.peer.components.disseminator, "read_model", return_value=None)
+                    mock.patch.object(host.peer.components.store, "read_model", return_value=None)
                 )
             simulation.run_for(10.0)
         simulation.wait_for_round(3, healthy)
@@ -59,15 +59,15 @@ def test_two_peers_whose_hash_fails_in_the_same_round_name_only_themselves(is_tr
             host.set_extra_disk_latency(0.2)  # The wrong results are reported first.
         for host in faulty:
             host.corrupt_arithmetic("sha256")
-        rebuild_model = dissemination.rebuild_model
+        finish = ModelBuilder.finish
 
         def rebuild_and_repair(*arguments):
-            result = rebuild_model(*arguments)
+            result = finish(*arguments)
             simulation.hosts_by_name[asyncio.get_running_loop().name].repair_arithmetic()
             return result
 
         if is_transient:
-            monkeypatch.setattr(dissemination, "rebuild_model", rebuild_and_repair)
+            monkeypatch.setattr(ModelBuilder, "finish", rebuild_and_repair)
 
         simulation.wait_for_round(3, simulation.hosts)
 

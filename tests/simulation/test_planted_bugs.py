@@ -14,7 +14,7 @@ from hubfleet.coordinator.round_driver import RoundDriver
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Roster, Settings
 from hubfleet.ledger.settled import SettledKeys
-from hubfleet.model.layout import Layout
+from hubfleet.model import arithmetic
 from hubfleet.peer.peer import Peer
 from hubfleet.store.round_store import RoundStore
 from simulator import FleetConfig, Simulation, Violation, create_sites
@@ -101,11 +101,9 @@ def plant_doubled_coefficients(monkeypatch):
 
 
 def plant_delta_applied_twice(monkeypatch):
-    apply_delta = Layout.apply_delta
+    add_values = arithmetic.add_values
     monkeypatch.setattr(
-        Layout,
-        "apply_delta",
-        lambda self, model, *args: apply_delta(self, apply_delta(self, model, *args), *args),
+        arithmetic, "add_values", lambda base, delta, *args: add_values(base, 2 * delta, *args)
     )
 
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from hubfleet.store.round_store import UNPROVEN_DIRECTORY
+from hubfleet.store.files import UNPROVEN_DIRECTORY
 from simulator import store
 from tests.simulation.test_branch_isolation import remove_records
 from tests.simulation.test_forks import (

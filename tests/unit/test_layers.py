@@ -91,7 +91,7 @@ def test_consensus_uses_only_the_records_and_the_round_store_of_the_data_path(im
         for name in imports_by_component["consensus"]
         if get_component(name) in ("archive", "dissemination", "store")
     }
-    assert modules <= {"dissemination.records", "store.round_store"}
+    assert modules <= {"dissemination.records", "store.files", "store.round_store"}
 
 
 def test_components_form_no_cycle(imports_by_component):

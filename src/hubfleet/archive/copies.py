@@ -18,7 +18,8 @@ from hubfleet.ledger.record import Commit
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, get_time, run_concurrently
 from hubfleet.storage.durable import CorruptionError
-from hubfleet.store.round_store import ARCHIVE_DIRECTORY, RECENT_DIRECTORY, RoundStore
+from hubfleet.store.files import ARCHIVE_DIRECTORY, RECENT_DIRECTORY
+from hubfleet.store.round_store import RoundStore
 from hubfleet.transport.messenger import Reply
 
 logger = logging.getLogger(__name__)
@@ -260,7 +261,9 @@ class ArchiveCopies:
         # A pinned request is for a change that keeps this peer. If that commits, this peer's removal does not.
         is_leaving = not request.is_pinned and any(not lease.done() for lease in self._leases.values())
         # Such a round only moves from rounds/ to archive/, so a full disk does not prevent a removal.
-        is_stored_for_change = request.is_pinned and self.has_files(round_number)
+        is_stored_for_change = (
+            request.is_pinned and self.has_files(round_number) and not self._store.is_derived(round_number)
+        )
         needs_space = is_new and not is_stored_for_change
         retry_seconds = WRITE_RETRY_TIMEOUT_FACTOR * self._context.settings.failure_timeout
         # Without this, each periodic check would find the failure expired, and wait for a fetch that fails again.
@@ -309,7 +312,11 @@ class ArchiveCopies:
         history, store = self._history, self._store
         if self._pruner.is_released(round_number):
             return
-        needs_model = not history.is_pruned(round_number)
+        if needs_model := not history.is_pruned(round_number):
+            try:
+                await store.save_checkpoint(round_number)  # Before the verification, which must read it back.
+            except OSError as error:
+                return self._report_write_failure(round_number, error)
         commit = await history.verify_round(round_number, job.verified_since, needs_model)
         async with self._pruner.lock:
             if self._pruner.is_released(round_number):

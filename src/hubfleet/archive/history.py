@@ -195,7 +195,7 @@ class History:
         """
         self.check_retained(commit.round)
         manifest = commit.record.body.model
-        if (model := await self._disseminator.read_model(commit.round, manifest)) is not None:
+        if (model := await self._store.read_model(commit.round, manifest)) is not None:
             return model
         buffer = ModelBuffer(manifest)
         failed_replicas: set[int] = set()  # Reset whenever a chunk arrives.

@@ -49,7 +49,7 @@ class PinnedDownload:
         pinned_peers = make_bitmap(
             member.id for member in roster.members if roster.find_pinned_round(member.site) == round_number
         )
-        self._target = dataclasses.replace(  # fetch_model replaces the manifest and the record.
+        self._target = dataclasses.replace(  # fetch_model replaces the manifests.
             Target.from_record(context.ledger.record),
             round=round_number,
             hubs=tuple(history.select_live_replicas(round_number)),
@@ -83,7 +83,7 @@ class PinnedDownload:
 
     async def fetch_model(self, commit: Commit) -> Buffer:
         context, server, manifest = self._context, self._server, commit.record.body.model
-        target = dataclasses.replace(self._target, manifest=manifest, record=commit.record)
+        target = dataclasses.replace(self._target, manifest=manifest, model=manifest)
         if (buffer := server.pinned_buffers.get(target.key)) is None:
             server.pinned_buffers = {target.key: (buffer := ModelBuffer(manifest))}
         download = Download(context, target, buffer, False, False, self._changed, server.schedule_advert)
@@ -99,7 +99,7 @@ class PinnedDownload:
                     replicas, download.forwarded_sources = {replica: ALL_CHUNKS}, {replica}
                 download.failing_sources.clear()
                 search_time = get_time()
-            sources = server.adverts.list_sources(*target.key) | replicas
+            sources = server.adverts.list_sources(target) | replicas
             local, remote = download.policy.split_sources(
                 sources, buffer.all_chunks & ~buffer.chunks, (), get_time()
             )

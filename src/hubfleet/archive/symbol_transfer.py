@@ -90,7 +90,7 @@ class SymbolTransfer:
     async def encode_copy(self, commit: Commit, owner: int, symbol_count: int) -> bytes:
         """Return a symbol file from this peer's copy of commit. Raises OSError."""
         async with self._encoding_lock:
-            if (model := await self._disseminator.read_model(commit.round, commit.record.body.model)) is None:
+            if (model := await self._store.read_model(commit.round, commit.record.body.model)) is None:
                 raise RefusedError(f"the model of round {commit.round} cannot be read")
             return await self._context.disk.run(lambda: encode_file(commit, model, owner, symbol_count))
 

@@ -34,7 +34,7 @@ from hubfleet.provisioning.recovery import RecoveryDraft
 from hubfleet.provisioning.validation import InventoryRow
 from hubfleet.recovery.plan import TIMELINE_ID_BYTES, ForkPlan
 from hubfleet.runtime.text import format_list
-from hubfleet.store.round_store import ABANDONED_DIRECTORY
+from hubfleet.store.files import ABANDONED_DIRECTORY
 
 MAX_LISTED_COUNT = 20
 

@@ -1,7 +1,7 @@
-"""Verifies every value of a weighted sum and of a model by a second implementation, without a tolerance.
+"""Verifies every value of a weighted sum by a second implementation, without a tolerance.
 
 The kernels of hubfleet.model use only correctly rounded operations in a fixed order, so each value has exactly one
-correct result. This module takes their constants and the dither sequence, and none of their arithmetic.
+correct result. This module takes their constants, and none of their arithmetic.
 """
 
 import math
@@ -10,9 +10,8 @@ from collections.abc import Iterable, Iterator
 import numpy as np
 
 from hubfleet.model import arithmetic
-from hubfleet.model.header import Array, is_bfloat16, is_float_dtype
+from hubfleet.model.header import Array
 from hubfleet.model.layout import Coefficient, Layout
-from hubfleet.model.ties import create_views, describe_broken_tie
 from hubfleet.runtime.buffers import Buffer
 
 
@@ -80,67 +79,3 @@ def compute_verified_sum(
     sections = layout.split_range(offset, total)
     with np.errstate(over="ignore"):
         return total if all(item.matches(sections[index]) for index, item in references.items()) else None
-
-
-def is_correct_model(
-    layout: Layout, parent: Buffer, vector: Buffer, model: Buffer, round_number: int
-) -> bool:
-    """Return whether model is layout.apply_delta(parent, vector, round_number)."""
-    if len(model) != len(parent) or bytes(model[: len(layout.header)]) != layout.header:
-        return False
-    bases, deltas, results = (
-        layout.decode_weights(parent),
-        layout.decode_vector(vector),
-        layout.decode_weights(model),
-    )
-    is_copied = {}  # For each value of a tied tensor, whether an earlier view decides it.
-    for tie in layout.ties:
-        for name, is_decided in create_views(tie, bases, np.dtype(bool)).items():
-            is_copied[name] = is_decided.flatten()
-            is_decided[...] = True
-    with np.errstate(all="ignore"):
-        for name in bases:
-            base, delta, result = (item[name].reshape(-1) for item in (bases, deltas, results))
-            for block in arithmetic.iterate_blocks(len(base)):
-                if is_float_dtype(base.dtype):
-                    expected = _add_floats(base[block], delta[block], block, round_number)
-                    is_equal = result[block] == expected
-                    if name in layout.statistics:
-                        lowest_residues = -arithmetic.MAX_RESIDUE_RATIO * base[block].astype(np.float64)
-                        is_equal |= (result[block] == 0) & (lowest_residues <= expected) & (expected < 0)
-                else:
-                    is_equal = _compare_integers(base[block], delta[block], result[block])
-                if not (is_equal | is_copied[name][block] if name in is_copied else is_equal).all():
-                    return False
-    return describe_broken_tie(layout.ties, results) is None
-
-
-def _add_floats(base: Array, delta: Array, indices: slice, round_number: int) -> Array:
-    limit = arithmetic.BFLOAT16_MAX if is_bfloat16(base.dtype) else float(np.finfo(base.dtype).max)
-    if base.dtype == delta.dtype:
-        exact: Array = np.clip(base + delta, -limit, limit)
-        return exact
-    total = np.clip(base.astype(np.float64) + delta, -limit, limit)
-    precision, min_exponent = (8, -125) if is_bfloat16(base.dtype) else (11, -13)
-    exponents = np.maximum(np.frexp(total)[1], min_exponent) - precision
-    dithered = np.ldexp(total, -exponents) + arithmetic.compute_dither(indices, round_number)
-    rounded: Array = np.ldexp(np.floor(dithered), exponents)
-    return rounded
-
-
-def _split_integers(values: Array) -> Array:
-    """Return the upper and the lower 32 bits of values, as two rows of exact float64 numbers."""
-    widened = values.astype(np.uint64 if values.dtype.kind == "u" else np.int64)
-    return np.array(np.divmod(widened, widened.dtype.type(2**32)), np.float64)
-
-
-def _compare_integers(base: Array, delta: Array, result: Array) -> Array:
-    """Return for each value whether result is base + round(delta), or the limit at which that sum saturates."""
-    magnitude = np.minimum(np.abs(delta), 2.0**65)
-    is_tie = np.abs(magnitude % 1 - 0.5) < arithmetic.TIE_TOLERANCE
-    step = np.copysign(np.rint(np.where(is_tie, np.floor(magnitude) + 0.5, magnitude)), delta)
-    upper, lower = _split_integers(result) - _split_integers(base) - np.array(np.divmod(step, 2.0**32))
-    error = upper * 2.0**32 + lower  # Rounding cannot change its sign.
-    minimum, maximum = map(base.dtype.type, arithmetic.get_integer_range(base.dtype))
-    is_equal: Array = (error == 0) | (error < 0) & (result == maximum) | (error > 0) & (result == minimum)
-    return is_equal

@@ -39,12 +39,8 @@ from hubfleet.storage.unique_file import (
     read_unique_file,
     replace_unique_file,
 )
-from hubfleet.store.round_store import (
-    ARCHIVE_DIRECTORY,
-    RECENT_DIRECTORY,
-    RoundStore,
-    compute_disk_timeout,
-)
+from hubfleet.store.files import ARCHIVE_DIRECTORY, RECENT_DIRECTORY
+from hubfleet.store.round_store import RoundStore, compute_disk_timeout
 
 logger = logging.getLogger(__name__)
 

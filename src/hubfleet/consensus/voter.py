@@ -14,7 +14,8 @@ from hubfleet.context import PeerContext
 from hubfleet.dissemination.records import RecordExchange
 from hubfleet.ledger.record import EncodedRecord
 from hubfleet.runtime.tasks import Signal, get_time
-from hubfleet.store.round_store import RECENT_DIRECTORY, RoundStore
+from hubfleet.store.files import RECENT_DIRECTORY
+from hubfleet.store.round_store import RoundStore
 
 
 def _get_urgent_fields(response: HeartbeatResponse) -> tuple[object, ...]:

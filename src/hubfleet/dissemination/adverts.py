@@ -1,15 +1,16 @@
 """Tells overlay neighbours which chunks of which models this peer can serve, and remembers what they can."""
 
-from collections.abc import Callable
-from typing import TypeAlias
+from collections.abc import Callable, Collection
 
 from hubfleet.context import PeerContext
 from hubfleet.dissemination.import_policy import find_importer
+from hubfleet.dissemination.target import Target
 from hubfleet.ledger.bitmap import decode_bitmap
 from hubfleet.ledger.record import RoundNumber
 from hubfleet.overlay.lazy_broadcast import LazyBroadcast
 from hubfleet.overlay.links import Links
 from hubfleet.runtime.buffers import Buffer
+from hubfleet.store.files import ModelKey
 from hubfleet.transport.channel import Channel, Message
 from hubfleet.transport.messenger import Reply
 
@@ -18,8 +19,6 @@ LAGGING_ROUND_COUNT = 3
 MODEL_KEY_SIZE = 8
 ALL_CHUNKS = -1
 
-ModelKey: TypeAlias = tuple[int, bytes]
-
 
 class Advert(Message, frozen=True):
     """The models that the sender can serve: round, SHA-256 prefix, and a chunk bitmap or None for all."""
@@ -27,6 +26,8 @@ class Advert(Message, frozen=True):
     is_coalescible = True
 
     models: tuple[tuple[RoundNumber, bytes, bytes | None], ...]
+    delta_rounds: tuple[RoundNumber, RoundNumber] = (0, 0)
+    """The range of the committed rounds whose deltas are on the sender's disk."""
 
     def decode_chunks(self) -> dict[ModelKey, int]:
         return {
@@ -46,6 +47,7 @@ class AdvertExchange:
         self._on_received = on_advert
         self._advert = Advert(())
         self._neighbours: dict[Channel, dict[ModelKey, int]] = {}
+        self._delta_rounds: dict[Channel, range] = {}
         self.remote_sources: dict[int, dict[ModelKey, int]] = {}
         """The adverts of peers that are no neighbours, which RemoteSourceSearch polls."""
         self._broadcast = LazyBroadcast(context, links, LAZY_ADVERT_HEARTBEATS)
@@ -54,13 +56,24 @@ class AdvertExchange:
         links.up_callbacks.append(self._on_link_up)
         links.down_callbacks.append(self._on_link_down)
 
-    def list_sources(self, round_number: int, sha256: bytes) -> dict[int, int]:
-        """Return the chunk bitmap of each neighbour or remote source that offers this model."""
-        key = round_number, sha256[:MODEL_KEY_SIZE]
-        remote = {peer_id: models[key] for peer_id, models in self.remote_sources.items() if key in models}
-        return remote | {
+    def list_sources(self, target: Target) -> dict[int, int]:
+        """Return the chunk bitmap of each neighbour or remote source that offers target."""
+        key = target.round, target.manifest.sha256[:MODEL_KEY_SIZE]
+        sources = {peer_id: models[key] for peer_id, models in self.remote_sources.items() if key in models}
+        sources |= {
             channel.peer_id: models[key] for channel, models in self._neighbours.items() if key in models
         }
+        if target.parent and target.model:
+            sources |= dict.fromkeys(self.list_delta_sources(target.round), ALL_CHUNKS)
+        return sources
+
+    def list_delta_sources(self, round_number: int) -> list[int]:
+        return [channel.peer_id for channel, rounds in self._delta_rounds.items() if round_number in rounds]
+
+    def list_newer_sources(self, first_round: int) -> list[int]:
+        """Return the neighbours that offer a chunk of any round from first_round on."""
+        neighbours = self._neighbours.items()
+        return [channel.peer_id for channel, keys in neighbours if any(key[0] >= first_round for key in keys)]
 
     def list_round_sources(self, round_number: int) -> list[int]:
         """Return the neighbours that offer a chunk of any model of round_number."""
@@ -86,13 +99,14 @@ class AdvertExchange:
     async def _serve_advert(self, sender: int, request: GetAdvert, payload: Buffer) -> Reply:
         return self._advert, b""
 
-    def publish(self, models: dict[ModelKey, bytes | None]) -> None:
+    def publish(self, models: dict[ModelKey, bytes | None], delta_rounds: Collection[int]) -> None:
         """models maps each round and SHA-256 to an encoded chunk bitmap, or to None for all chunks."""
         known = self._advert.decode_chunks()
         self._advert = Advert(
             tuple(
                 (number, sha256[:MODEL_KEY_SIZE], models[number, sha256]) for number, sha256 in sorted(models)
-            )
+            ),
+            (min(delta_rounds, default=0), max(delta_rounds, default=-1) + 1),
         )
         # A model that is no longer offered needs no message of its own: a request for it is refused.
         offers = {
@@ -122,6 +136,7 @@ class AdvertExchange:
     def _on_advert(self, channel: Channel, advert: Advert) -> None:
         if channel in self._neighbours:
             self._neighbours[channel] = advert.decode_chunks()
+            self._delta_rounds[channel] = range(*advert.delta_rounds)
             self._on_received()
 
     def _on_link_up(self, channel: Channel) -> None:
@@ -130,3 +145,4 @@ class AdvertExchange:
 
     def _on_link_down(self, channel: Channel) -> None:
         del self._neighbours[channel]
+        self._delta_rounds.pop(channel, None)

@@ -1,16 +1,20 @@
-"""Serves and advertises the models on disk, and the deltas and partial downloads in memory."""
+"""Serves and advertises the stored models and deltas, and the deltas and partial downloads in memory."""
 
 from collections.abc import Sequence
 from functools import partial
 
 from hubfleet.context import PeerContext
-from hubfleet.dissemination.adverts import AdvertExchange, ModelKey
+from hubfleet.dissemination.adverts import AdvertExchange
 from hubfleet.dissemination.download import MAX_CHUNK_SECONDS
 from hubfleet.dissemination.latest_model import LATEST_MODEL_PATH
 from hubfleet.dissemination.model_buffer import ModelBuffer, ReadModel
+from hubfleet.dissemination.target import Target
 from hubfleet.ledger.bitmap import encode_bitmap
+from hubfleet.ledger.record import Commit
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Debouncer, get_time
+from hubfleet.store.deltas import DeltaFile
+from hubfleet.store.files import ModelKey
 from hubfleet.store.round_store import RoundStore
 from hubfleet.transport.channel import RefusedError
 from hubfleet.transport.messenger import Reply
@@ -28,6 +32,8 @@ class ChunkServer:
         self.pinned_key: ModelKey | None = None
         """The pinned model once the stable path has it. The store need not."""
         self.held_round = -1
+        self.newest_delta_key: ModelKey = -1, b""
+        """The committed model whose stored ancestry is served."""
         self.catch_up_served_bytes = 0
         self._context = context
         self.adverts = adverts
@@ -37,6 +43,23 @@ class ChunkServer:
         self._served_times: dict[int, float] = {}
         self._delta_read_times: dict[ModelKey, float] = {}
         context.messenger.serve(ReadModel, self._serve_chunks, UPLOAD_SLOT_COUNT, sheds_load=True)
+
+    def set_held(self, held: Commit) -> None:
+        self.held_round, self.newest_delta_key = held.round, (held.round, held.record.body.model.sha256)
+
+    def list_delta_files(self) -> dict[int, DeltaFile]:
+        return {item.round: item for item in self._store.deltas.list_ancestry(self.newest_delta_key)}
+
+    def get_chunks(self, target: Target) -> int:
+        buffer = self.buffers.get(target.key)
+        return buffer.chunks if buffer else 0
+
+    def get_site_chunks(self, target: Target) -> int:
+        """Return the bitmap of the chunks that this peer has, or that a neighbour in its site offers."""
+        chunks = self.get_chunks(target)
+        for peer_id, offered in self.adverts.list_sources(target).items():
+            chunks |= offered if self._context.is_in_site(peer_id) else 0
+        return chunks
 
     def publish_shard(self, round_number: int, first_chunk: int, chunks: Sequence[Buffer]) -> None:
         """Serve encoded chunks as part of any delta of round_number, until the next call. Receivers verify them."""
@@ -55,7 +78,7 @@ class ChunkServer:
         return round_number in self._served_times
 
     def release_buffers(self, newest: ModelKey) -> None:
-        """Keep only the delta newest, and the other one that a slow neighbour has read last.
+        """Keep only the delta newest, that of the server momentum, and the one that a slow neighbour has read last.
 
         The reader of any further delta turns to the latest model, which is served from the disk.
         """
@@ -66,11 +89,11 @@ class ChunkServer:
             if key in self.buffers and time > oldest_time
         }
         last_read = max(read_times.keys() - {newest}, key=lambda key: (read_times[key], key), default=None)
-        self._delta_read_times = read_times
+        self._delta_read_times, change = read_times, self._context.ledger.last_change
         self.buffers = {
             key: buffer
             for key, buffer in self.buffers.items()
-            if buffer.is_delta and key in (newest, last_read)
+            if buffer.is_delta and key in (newest, last_read, change and (change.round, change.delta.sha256))
         }
         if self._shard and self._shard[0] < newest[0] and not self.is_being_served(self._shard[0]):
             self._shard = None
@@ -93,7 +116,7 @@ class ChunkServer:
         for round_number in sorted(rounds):
             for sha256 in self._store.list_models(round_number):
                 models[round_number, sha256] = None
-        self.adverts.publish(models)
+        self.adverts.publish(models, self.list_delta_files())
 
     def correct_adverts(self) -> None:
         """Tell every neighbour at once what is no longer offered."""
@@ -120,6 +143,11 @@ class ChunkServer:
         if data is None and key == self.pinned_key and not self._store.has_model(*key):
             read = partial(self._context.disk.read, LATEST_MODEL_PATH, request.offset, request.size)
             data = await self._context.disk.run(read)
+        if data is None and request.is_delta and (file := self.list_delta_files().get(request.round)):
+            self._store.check_responsive()
+            data = await self._store.run_on_disk(
+                partial(self._store.files.read, file.name, request.offset, request.size)
+            )
         if data is None:
             if not self._store.has_model(*key):
                 self.correct_adverts()

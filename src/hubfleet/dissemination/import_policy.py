@@ -138,7 +138,6 @@ class ImportPolicy:
         heartbeat_interval = settings.catch_up_heartbeat_interval
         chunk_size = max(target.manifest.chunk_sizes, default=target.manifest.chunk_size)
         self.step_seconds = heartbeat_interval + 4 * chunk_size / member.downlink_bytes_per_second
-        self._site_delta_chunks = 0
         awaits_site_links = is_catch_up and len(self._site_peers) > 1
         self._first_delay = CATCH_UP_DELAY_HEARTBEATS * heartbeat_interval * awaits_site_links
         self._downlink_rate = member.downlink_bytes_per_second
@@ -154,18 +153,12 @@ class ImportPolicy:
 
     @property
     def _import_delay(self) -> float:
-        rank = max(len(self.predecessors) - self.stopped_predecessor_count, bool(self._site_delta_chunks))
+        rank = len(self.predecessors) - self.stopped_predecessor_count
         return self.step_seconds * math.log2(1 + (min(rank, 1) if self.has_only_path else rank))
 
     def is_site_idle(self, now: float) -> bool:
         """Return whether another site offers chunks, and this site has supplied none for _dial_delay."""
         return now - max(self._offer_time, self._local_progress_time) >= self._dial_delay
-
-    def note_site_delta(self, chunks: int, now: float) -> None:
-        """Wait for the site's import of the delta, of which it has chunks. Its importer will then offer the model."""
-        if chunks & ~self._site_delta_chunks:
-            self._local_progress_time = self._progress_time = self._supplied_time = now
-        self._site_delta_chunks = chunks
 
     def skip_first_delay(self) -> None:
         """Call this if the peer has run for some rounds, so that the links inside its site are up."""

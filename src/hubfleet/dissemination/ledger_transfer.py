@@ -15,7 +15,8 @@ from hubfleet.ledger.fork import list_outvoting_branches
 from hubfleet.ledger.ledger import Ledger, Snapshot, StoredCommit
 from hubfleet.ledger.record import Digest, RoundNumber
 from hubfleet.runtime.buffers import DIGEST_SIZE, Buffer
-from hubfleet.store.round_store import UNPROVEN_DIRECTORY, RoundStore
+from hubfleet.store.files import UNPROVEN_DIRECTORY
+from hubfleet.store.round_store import RoundStore
 from hubfleet.transport.channel import Channel, Message, RefusedError
 from hubfleet.transport.keyring import is_generation_accepted
 from hubfleet.transport.messenger import Reply

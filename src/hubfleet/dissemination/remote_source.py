@@ -45,7 +45,7 @@ class RemoteSourceSearch:
         self._unsupplied_time = min(self._unsupplied_time, now)
         timeout = self._context.settings.failure_timeout + download.policy.step_seconds
         # A candidate delta may still be on its way to the neighbours, and its hubs are known.
-        if self._task is None and download.target.record and now - self._unsupplied_time > timeout:
+        if self._task is None and download.target.model and now - self._unsupplied_time > timeout:
             self._task = self._context.tasks.spawn(self._poll_sources())
 
     def _stop_polling(self) -> None:
@@ -65,7 +65,7 @@ class RemoteSourceSearch:
         if (download := self._get_download()) is None:
             return set()
         missing = download.buffer.all_chunks & ~download.buffer.chunks
-        sources = self._adverts.list_sources(*download.target.key)
+        sources = self._adverts.list_sources(download.target)
         return {item for item, chunks in sources.items() if chunks & missing} - download.failing_sources
 
     async def _poll_sources(self) -> None:

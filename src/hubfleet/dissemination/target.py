@@ -8,6 +8,9 @@ from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.record import EncodedRecord, ModelManifest
 from hubfleet.overlay.plan import split_into_shards
 
+EMPTY_DELTA = ModelManifest.from_chunk_digests(0, 1, ())
+"""Of a round that includes no update."""
+
 
 @dataclass(frozen=True)
 class Target:
@@ -15,16 +18,28 @@ class Target:
     manifest: ModelManifest
     hubs: tuple[int, ...]
     live_peers: int
-    record: EncodedRecord | None
-    """None for a CandidateDelta."""
+    model: ModelManifest | None
+    """The expected result. None for a CandidateDelta."""
     parent: ModelManifest | None
     """The model on this disk to which the delta is added. None if manifest describes a model."""
+    is_site_only: bool = False
+    """The model is needed only as the parent of a delta, so it is never imported."""
+    may_be_stored: bool = False
+    """A signed change can reuse the model of any round."""
 
     @classmethod
-    def from_record(cls, record: EncodedRecord, parent: ModelManifest | None = None) -> Self:
-        """With parent, which needs a record that has a delta, return that delta."""
-        manifest = (parent and record.body.delta) or record.body.model
-        return cls(record.round, manifest, record.body.hubs, record.live_peers, record, parent)
+    def from_record(cls, record: EncodedRecord) -> Self:
+        """Return the whole model."""
+        body = record.body
+        return cls(
+            body.round,
+            body.model,
+            body.hubs,
+            record.live_peers,
+            body.model,
+            None,
+            may_be_stored=bool(body.change),
+        )
 
     @cached_property
     def shards(self) -> dict[int, int]:

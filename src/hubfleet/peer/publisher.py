@@ -86,7 +86,7 @@ class ModelPublisher:
         if self._has_model(commit):
             await self._verify_files()
         if not self._has_model(commit):
-            model = await self._components.disseminator.read_model(commit.round, commit.record.body.model)
+            model = await self._components.store.read_model(commit.round, commit.record.body.model)
             if model is None:
                 raise FileNotFoundError(f"the model of round {commit.round} is missing or damaged")
         await self._write_files(commit, model)
@@ -121,7 +121,7 @@ class ModelPublisher:
         commit = await download.fetch_commit()
         if self._has_model(commit):
             return commit, None
-        model = await components.disseminator.read_model(round_number, commit.record.body.model)
+        model = await components.store.read_model(round_number, commit.record.body.model)
         return commit, model or await download.fetch_model(commit)
 
     async def _write_files(self, commit: Commit, model: Buffer | None) -> None:

@@ -13,7 +13,7 @@ from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Commit
 from hubfleet.recovery.rejoin import finish_abandonment
 from hubfleet.storage.durable import STORE_VERSION, suppress_read_only
-from hubfleet.store.round_store import ABANDONED_DIRECTORY, RECENT_DIRECTORY
+from hubfleet.store.files import ABANDONED_DIRECTORY, RECENT_DIRECTORY
 
 logger = logging.getLogger(__name__)
 
@@ -74,7 +74,7 @@ async def _sync_store(components: PeerComponents, sync_files: Callable[[Sequence
     def sync_all_but_archive() -> None:
         sync_files(subdirectories)
         with suppress_read_only():
-            store.sync_directories()
+            store.files.sync_directories()
 
     await components.context.disk.run(sync_all_but_archive)
 

@@ -9,7 +9,8 @@ from hubfleet.archive.symbol_store import SYMBOL_DIRECTORY
 from hubfleet.components import PeerComponents
 from hubfleet.storage.disk import Disk
 from hubfleet.storage.durable import TEMPORARY_SUFFIX
-from hubfleet.store.round_store import ABANDONED_DIRECTORY, ARCHIVE_DIRECTORY, RECENT_DIRECTORY
+from hubfleet.store.files import ABANDONED_DIRECTORY, ARCHIVE_DIRECTORY, RECENT_DIRECTORY
+from hubfleet.store.round_store import RoundStore
 
 _ROUND_PATTERNS = {
     RECENT_DIRECTORY: re.compile(r"(\d+)[.-]"),
@@ -23,9 +24,20 @@ async def finish_abandonment(components: PeerComponents) -> None:
     """Move the files that the loaded state marks as abandoned, if any. Waits while the disk fails."""
     context, state = components.context, components.state
     if (first_round := state.first_abandoned_round) is not None:
+        await state.retry_disk_operation(partial(_save_whole_models, components, first_round))
         move_files = partial(_move_files, context.disk, first_round, context.required_epoch.timeline_id)
         await state.retry_disk_operation(lambda: context.disk.run(move_files))
         state.first_abandoned_round = None
+
+
+async def _save_whole_models(components: PeerComponents, first_round: int) -> None:
+    """The checkpoint of an abandoned delta may stay in the store, which deletes it later."""
+    store = RoundStore(components.context, components.state.report_error)
+    await store.load()
+    newest_round = max(store.recent_rounds, default=-1)
+    for number in sorted(store.recent_rounds):
+        if number >= first_round and (store.has_record(number) or number == newest_round):
+            await store.save_checkpoint(number)
 
 
 def _move_files(disk: Disk, first_round: int, timeline_id: bytes) -> None:

@@ -9,15 +9,15 @@ replaced or removed, since the error may be transient.
 
 An operator restores a round into archive/ with `cp`, which syncs nothing. So each verification syncs such a file, and
 so does sync_archive after each start.
+
+A model in rounds/ is whole, or derived from a delta (deltas.py), and callers need not know which. No removal of a round
+deletes a file of another model's chain. A model in archive/ is always whole.
 """
 
 import asyncio
 import errno
-import hashlib
-import itertools
 import logging
 import math
-import re
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractAsyncContextManager, contextmanager, nullcontext, suppress
 from dataclasses import dataclass, field
@@ -25,31 +25,28 @@ from functools import partial
 
 from hubfleet.context import PeerContext
 from hubfleet.ledger.ledger import StoredCommit
-from hubfleet.ledger.record import MAX_CHUNK_BYTES, Commit, ModelManifest
+from hubfleet.ledger.record import Commit, ModelManifest
 from hubfleet.ledger.roster import Settings
+from hubfleet.model.arithmetic import allocate_buffer
+from hubfleet.model.kinds import TensorKinds
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.storage.disk import ResultT, is_out_of_space
-from hubfleet.storage.durable import (
-    TEMPORARY_SUFFIX,
-    CorruptionError,
-    clean_directory,
-    decode_with_checksum,
-    encode_with_checksum,
-    is_damage,
-    replace_file,
-    stage_replacement,
-    suppress_read_only,
+from hubfleet.storage.durable import CorruptionError, decode_with_checksum, encode_with_checksum, is_damage
+from hubfleet.store import deltas
+from hubfleet.store.deltas import DeltaFile, DeltaIndex, DeltaStep
+from hubfleet.store.files import (
+    ARCHIVE_DIRECTORY,
+    NAME_PATTERN,
+    RECENT_DIRECTORY,
+    ModelKey,
+    StoreFiles,
+    format_model_name,
+    format_record_name,
 )
-from hubfleet.storage.spare_files import SpareFiles
 
 logger = logging.getLogger(__name__)
 
-RECENT_DIRECTORY = "rounds"
-ARCHIVE_DIRECTORY = "archive"
-ABANDONED_DIRECTORY = "abandoned"
-UNPROVEN_DIRECTORY = f"{ABANDONED_DIRECTORY}/unproven"
-PROBE_PATH = f"{RECENT_DIRECTORY}/probe{TEMPORARY_SUFFIX}"
 CACHED_COMMIT_COUNT = 8
 READ_RETRY_SECONDS = 1.0
 MAX_DAMAGE_RETRY_HEARTBEATS = 30
@@ -57,20 +54,11 @@ MIN_DISK_TIMEOUT_SECONDS = 30.0  # Linux gives a disk as long for one request.
 DISK_TIMEOUT_FACTOR = 5  # In failure timeouts.
 MIN_HASH_BYTES_PER_SECOND = 10e6
 """The read rate of a disk that has several verifications queued."""
-_NAME_PATTERN = re.compile(r"(\d{10,15})(?:\.record|-([0-9a-f]{64})\.safetensors)")
 
 
 def compute_disk_timeout(settings: Settings) -> float:
     """Return the seconds after which an unfinished operation shows a hung disk."""
     return max(MIN_DISK_TIMEOUT_SECONDS, DISK_TIMEOUT_FACTOR * settings.failure_timeout)
-
-
-def _format_record_name(round_number: int) -> str:
-    return f"{round_number:010d}.record"
-
-
-def _format_model_name(round_number: int, sha256: bytes) -> str:
-    return f"{round_number:010d}-{sha256.hex()}.safetensors"
 
 
 def _is_transient(error: Exception) -> bool:
@@ -83,6 +71,14 @@ class _Damage:
     """The read has failed with EIO, so the content is not known to be wrong."""
     start_time: float = field(default_factory=get_time)
     retry_time: float = -math.inf
+
+
+@dataclass(frozen=True)
+class _CachedModel:
+    round: int
+    manifest: ModelManifest
+    data: memoryview
+    start_time: float = field(default_factory=get_time)
 
 
 class RoundStore:
@@ -112,8 +108,10 @@ class RoundStore:
         """Called with the round and the SHA-256 of each model that is found missing or wrong."""
         self._context = context
         self._report_error = report_error
-        self._disk = disk = context.disk
-        self._spare_files = SpareFiles(disk, RECENT_DIRECTORY, max_count=1)
+        self._disk = context.disk
+        self.files = StoreFiles(context.disk)
+        self.deltas = DeltaIndex()
+        self._cached: _CachedModel | None = None
         self._records: set[int] = set()
         self._models: dict[int, list[bytes]] = {}
         self._unusable_models: dict[int, dict[bytes, None]] = {}
@@ -128,74 +126,43 @@ class RoundStore:
         self._operation_start_times: list[float] = []
         self._record_lock = asyncio.Lock()
         self._model_lock = asyncio.Lock()
+        self._rebuild_lock = asyncio.Lock()
+        self._checkpoint_lock = asyncio.Lock()
 
     async def load(self) -> None:
         """Index the files. Writes nothing."""
-
-        def list_names(directory: str) -> list[str]:
-            try:
-                return self._disk.list_directory(directory)
-            except FileNotFoundError:
-                return []
-
-        recent, archived = await self._retry_read(
-            lambda: (list_names(RECENT_DIRECTORY), list_names(ARCHIVE_DIRECTORY))
-        )
+        directories = RECENT_DIRECTORY, ARCHIVE_DIRECTORY
+        recent, archived = await self._retry_read(lambda: list(map(self.files.list_names, directories)))
         for names, rounds in ((recent, self.recent_rounds), (archived, self.archived_rounds)):
-            for match in filter(None, map(_NAME_PATTERN.fullmatch, names)):
+            for match in filter(None, map(NAME_PATTERN.fullmatch, names)):
                 round_number = int(match[1])
                 rounds[round_number] = None
                 self._index_file(round_number, bytes.fromhex(match[2]) if match[2] else None)
         self.unsynced_rounds = set(self.archived_rounds)
+        self.deltas = DeltaIndex(
+            recent, {(number, item) for number in self._models for item in self._models[number]}
+        )
+        for round_number, sha256 in sorted(self.deltas.derived):
+            if round_number not in self.archived_rounds:
+                self._index_recent_file(round_number, sha256)
 
     def remove_partial_files(self) -> None:
-        """Create the directories, and remove what an interrupted write left or a restored file replaces. Blocks."""
-        for directory in (RECENT_DIRECTORY, ARCHIVE_DIRECTORY):
-            clean_directory(self._disk, directory)
-        archived_names = set(self._disk.list_directory(ARCHIVE_DIRECTORY))
-        for name in sorted(archived_names.intersection(self._disk.list_directory(RECENT_DIRECTORY))):
-            # _read prefers the file in rounds/, and move_to_archive would replace the other with it.
-            if not self._is_intact(RECENT_DIRECTORY, name) and self._is_intact(ARCHIVE_DIRECTORY, name):
-                self._disk.remove(f"{RECENT_DIRECTORY}/{name}")
-
-    def _is_intact(self, directory: str, name: str) -> bool:
-        if (match := _NAME_PATTERN.fullmatch(name)) is None:
-            return False
-        try:
-            content = self._disk.read(f"{directory}/{name}")
-            if match[2]:
-                return hashlib.sha256(content).hexdigest() == match[2]
-            self._decode_commit(int(match[1]), content)
-        except (OSError, ValueError):
-            return False
-        return True
-
-    def sync_directories(self) -> None:
-        """A killed process may have left names that are visible but not yet durable. Blocks."""
-        for directory in (RECENT_DIRECTORY, ARCHIVE_DIRECTORY):
-            with suppress(FileNotFoundError):
-                self._disk.sync_directory(directory)
+        """Blocks."""
+        self.files.remove_partial_files(self._decode_commit)
 
     async def sync_archive(self) -> None:
         """Sync the files of unsynced_rounds, after sync_directories. A round whose fsync fails becomes a suspect."""
         for number in sorted(self.unsynced_rounds, reverse=True):
-            names = [_format_model_name(number, sha256) for sha256 in self.list_models(number)]
+            names = [format_model_name(number, sha256) for sha256 in self.list_models(number)]
             try:
-                await self.run_on_disk(partial(self._sync_archived, [_format_record_name(number), *names]))
+                await self.run_on_disk(
+                    partial(self.files.sync_archived, [format_record_name(number), *names])
+                )
             except OSError as error:
                 logger.warning("cannot sync round %d: %s", number, error)
                 if number in self.archived_rounds:
                     self.suspect_rounds.add(number)
             self.unsynced_rounds.discard(number)
-
-    def _sync_archived(self, names: list[str]) -> bool:
-        """Return whether any of names is in archive/."""
-        is_found = False
-        for name in names:
-            with suppress(FileNotFoundError), suppress_read_only():
-                self._disk.sync_file(f"{ARCHIVE_DIRECTORY}/{name}")
-                is_found = True
-        return is_found
 
     def is_conflicting(self, commit: Commit) -> bool:
         return self._context.ledger.is_conflicting(commit.round, commit.record.hash)
@@ -269,34 +236,10 @@ class RoundStore:
         finally:
             self._operation_start_times.remove(start_time)
 
-    def _read(self, name: str, offset: int = 0, size: int | None = None, use_cache: bool = True) -> bytes:
-        def read_path(path: str) -> bytes:
-            if not use_cache:
-                self._disk.evict_cache(path)
-            return self._disk.read(path, offset, size)
-
-        try:
-            return read_path(f"{RECENT_DIRECTORY}/{name}")
-        except FileNotFoundError:
-            return read_path(f"{ARCHIVE_DIRECTORY}/{name}")
-
-    def _read_durably(self, name: str, read: Callable[[], ResultT]) -> ResultT:
-        """Call read, which evicts the cache, and then sync the file if it is in archive/: a `cp` may end during read.
-
-        Dirty pages are not evicted. After a failed fsync they are, so a second read shows what the device holds.
-        """
-        result = read()
-        try:
-            if self._sync_archived([name]):
-                self._disk.sync_directory(ARCHIVE_DIRECTORY)
-        except OSError:
-            return read()
-        return result
-
     def _read_record(self, round_number: int, use_cache: bool) -> bytes:
-        name = _format_record_name(round_number)
-        read = partial(self._read, name, use_cache=use_cache)
-        return read() if use_cache else self._read_durably(name, read)
+        name = format_record_name(round_number)
+        read = partial(self.files.read, name, use_cache=use_cache)
+        return read() if use_cache else self.files.read_durably(name, read)
 
     async def _retry_read(self, read: Callable[[], ResultT], round_number: float = math.inf) -> ResultT:
         """Retry read until it succeeds or is_damage holds, since a transient error must not set a fence.
@@ -362,15 +305,16 @@ class RoundStore:
             return
         max_delay = MAX_DAMAGE_RETRY_HEARTBEATS * self._context.heartbeat_interval
         damage.retry_time = get_time() + min(get_time() - damage.start_time, max_delay)
-        name = _format_model_name(round_number, sha256) if sha256 else _format_record_name(round_number)
+        name = format_model_name(round_number, sha256) if sha256 else format_record_name(round_number)
         try:
             if sha256:
-                await self.run_on_disk(lambda: self._check_model_file(round_number, sha256))
+                chain = self.deltas.list_chain((round_number, sha256))
+                await self.run_on_disk(partial(self._check_files, (round_number, sha256), chain))
             else:
                 data = await self.run_on_disk(lambda: self._read_record(round_number, use_cache=False))
                 self._decode_commit(round_number, data)
             if round_number in self.recent_rounds:  # A failed write or a `cp` may have replaced the file.
-                await self.run_on_disk(partial(self._sync_recent, name))
+                await self.run_on_disk(partial(self.files.sync_recent, name))
         except (OSError, ValueError):
             return
         if self._damaged_files.get(key) is damage:
@@ -378,10 +322,9 @@ class RoundStore:
             self._index_file(round_number, sha256)
             self.changed.notify()
 
-    def _sync_recent(self, name: str) -> None:
-        with suppress(FileNotFoundError):
-            self._disk.sync_file(f"{RECENT_DIRECTORY}/{name}")
-        self.sync_directories()
+    def _index_recent_file(self, round_number: int, sha256: bytes | None) -> None:
+        self._index_file(round_number, sha256)
+        self.recent_rounds[round_number] = None
 
     def _index_file(self, round_number: int, sha256: bytes | None) -> None:
         self._damaged_files.pop((round_number, sha256), None)
@@ -397,58 +340,120 @@ class RoundStore:
 
     def remove_record_file(self, round_number: int) -> None:
         """Delete the file of a discarded record in RECENT_DIRECTORY, so that no later start indexes it. Blocks."""
-        self._disk.remove(f"{RECENT_DIRECTORY}/{_format_record_name(round_number)}")
+        self._disk.remove(f"{RECENT_DIRECTORY}/{format_record_name(round_number)}")
 
-    async def read_model_range(self, round_number: int, sha256: bytes, offset: int, size: int) -> bytes:
-        """Return bytes that the caller must verify. Raises OSError."""
-        name = _format_model_name(round_number, sha256)
+    def cache_model(self, round_number: int, manifest: ModelManifest, model: Buffer) -> None:
+        """Keep a verified model in memory, in place of the previous one."""
+        self._cached = _CachedModel(round_number, manifest, memoryview(model).toreadonly())
+
+    def is_cached(self, sha256: bytes) -> bool:
+        return self._cached is not None and self._cached.manifest.sha256 == sha256
+
+    def release_cache(self, min_age: float) -> bool:
+        """Release a model that is stored whole after min_age seconds. Return whether a model is still cached."""
+        cached = self._cached
+        if cached and (cached.round, cached.manifest.sha256) not in self.deltas.derived:
+            self._cached = cached if get_time() <= cached.start_time + min_age else None
+        return self._cached is not None
+
+    async def _read_cache(self, sha256: bytes, needs_copy: bool = False) -> memoryview | None:
+        if (cached := self._cached) is None or cached.manifest.sha256 != sha256:
+            return None
+
+        def verify_data() -> memoryview | None:
+            model = allocate_buffer(len(cached.data)) if needs_copy else cached.data
+            if needs_copy:
+                model[:] = cached.data
+            return model if cached.manifest.matches(model) else None
+
+        if (model := await self._disk.run(verify_data)) is None:
+            self._context.faults.report_own_fault("a model has changed in its memory")
+            self._cached = None if self._cached is cached else self._cached
+        return model
+
+    async def read_model(
+        self, round_number: int, manifest: ModelManifest, *, needs_copy: bool = False
+    ) -> memoryview | None:
+        """Return the verified model if it is in memory or on disk. With needs_copy, the caller may change it."""
+        key = round_number, manifest.sha256
+        if (model := await self._read_cache(manifest.sha256, needs_copy)) is not None:
+            return model
+        if key not in self.deltas.derived:
+            return await self._run_check(key, lambda _: deltas.load_model(self.files, key, manifest))
+        async with self._rebuild_lock:  # After a start, several readers need the held model at once.
+            if (model := await self._read_cache(manifest.sha256, needs_copy)) is not None:
+                return model
+            model = await self._run_check(
+                key,
+                lambda chain: (
+                    deltas.rebuild_model(self.files, chain)
+                    if chain
+                    else deltas.load_model(self.files, key, manifest)
+                ),
+            )
+            if model and not needs_copy and (self._cached is None or self._cached.round <= round_number):
+                self.cache_model(round_number, manifest, model := model.toreadonly())
+            return model
+
+    async def read_model_range(self, round_number: int, sha256: bytes, offset: int, size: int) -> Buffer:
+        """Return bytes that the caller must verify. Raises OSError.
+
+        A derived model that has left the cache is written as a checkpoint, so that it is rebuilt only once.
+        """
+
+        async def try_checkpoint() -> None:
+            with suppress(OSError):
+                await self.save_checkpoint(round_number)
+
+        if (key := (round_number, sha256)) in self.deltas.derived:
+            if self._cached and self.is_cached(sha256):
+                return self._cached.data[offset : offset + size]
+            await asyncio.shield(self._context.tasks.spawn(try_checkpoint()))
+            if key in self.deltas.derived:
+                raise OSError(f"cannot write the model of round {round_number}")
         try:
-            return await self.run_on_disk(lambda: self._read(name, offset, size))
+            return await self.run_on_disk(partial(self.files.read, format_model_name(*key), offset, size))
         except OSError as error:
             if self.has_model(round_number, sha256):
                 self._record_read_error(round_number, error)
             raise
 
     async def verify_model(self, round_number: int, sha256: bytes) -> bool:
-        """Check a model on the device against the hash in its name, in constant memory."""
-        check_file = partial(self._check_model_file, round_number, sha256)
-        return bool(await self._run_check(round_number, sha256, check_file))
+        """Check the files of a model on the device, in constant memory."""
+        return bool(await self._run_check(key := (round_number, sha256), partial(self._check_files, key)))
 
-    def _check_model_file(self, round_number: int, sha256: bytes) -> bool:
-        name = _format_model_name(round_number, sha256)
-        return self._read_durably(name, partial(self._check_hash, name, sha256))
-
-    def _check_hash(self, name: str, sha256: bytes) -> bool:
-        hasher, offset = hashlib.sha256(), 0
-        while data := self._read(name, offset, MAX_CHUNK_BYTES, use_cache=offset > 0):
-            hasher.update(data)
-            offset += len(data)
-        if hasher.digest() != sha256:
-            raise CorruptionError("hash mismatch")
+    def _check_files(self, key: ModelKey, chain: list[DeltaFile]) -> bool:
+        if chain:
+            deltas.check_chain(self.files, chain, use_cache=False)
+        else:
+            self.files.check_hash(*key)
         return True
 
-    async def read_model(self, round_number: int, manifest: ModelManifest) -> bytes | None:
-        """Return the verified model."""
+    async def verify_parent(self, round_number: int, manifest: ModelManifest) -> bool:
+        """Return whether the next round may be derived from this model. It reads the files through the page cache."""
 
-        def read_file() -> bytes:
-            model = self._read(_format_model_name(round_number, manifest.sha256), 0, manifest.size + 1)
-            if not manifest.matches(model):
-                raise CorruptionError("hash mismatch")
-            return model
+        def check_files(chain: list[DeltaFile]) -> bool:
+            if chain:
+                deltas.check_chain(self.files, chain, use_cache=True)
+            else:
+                self.files.check_chunks(format_model_name(*key), manifest)
+            return True
 
-        return await self._run_check(round_number, manifest.sha256, read_file)
+        is_short = (
+            len(self.deltas.list_chain(key := (round_number, manifest.sha256))) < deltas.MAX_CHAIN_LENGTH
+        )
+        return is_short and bool(await self._run_check(key, check_files))
 
-    async def _run_check(
-        self, round_number: int, sha256: bytes, read: Callable[[], ResultT]
-    ) -> ResultT | None:
-        """Return None if read fails. If it shows damage, remove the model from the index and report its loss."""
-        if not self.has_model(round_number, sha256):
+    async def _run_check(self, key: ModelKey, read: Callable[[list[DeltaFile]], ResultT]) -> ResultT | None:
+        """Call read with the chain of key, and return None if it fails. Damage removes the model from the index."""
+        if not self.has_model(*key):
             return None
+        (round_number, sha256), chain = key, self.deltas.list_chain(key)
         try:
-            return await self._retry_read(read, round_number)
+            return await self._retry_read(partial(read, chain), round_number)
         except OSError as error:
-            if not self.has_model(round_number, sha256):
-                return None
+            if not self.has_model(*key) or chain != self.deltas.list_chain(key):
+                return await self._run_check(key, read)  # A newer checkpoint has replaced files of the chain.
             self._record_read_error(round_number, error)
             if is_damage(error):
                 logger.warning("the model of round %d is damaged: %s", round_number, error)
@@ -492,19 +497,9 @@ class RoundStore:
 
     async def probe_after_failed_write(self) -> str | None:
         """Return the error if rounds/ has refused a model, and still refuses a small file."""
-
-        def write_probe() -> None:
-            try:
-                self._disk.create(PROBE_PATH)
-                self._disk.write(PROBE_PATH, 0, [b"probe"])
-                self._disk.sync_file(PROBE_PATH)
-                self._disk.sync_directory(RECENT_DIRECTORY)
-            finally:
-                self._disk.remove(PROBE_PATH)
-
         if self._has_failed_model_write:
             try:
-                await self.run_on_disk(write_probe)
+                await self.run_on_disk(self.files.write_probe)
             except OSError as error:
                 return str(error)
             self._has_failed_model_write = False
@@ -525,55 +520,100 @@ class RoundStore:
                 raise error
 
     async def _write_record(self, commit: Commit) -> None:
-        path = f"{RECENT_DIRECTORY}/{_format_record_name(commit.round)}"
-        content = encode_with_checksum(StoredCommit.from_commit(commit))
-
-        def add_to_index() -> None:
-            self._index_file(commit.round, None)
-            self.recent_rounds[commit.round] = None
-
+        name, content = (
+            format_record_name(commit.round),
+            encode_with_checksum(StoredCommit.from_commit(commit)),
+        )
         with self._index_failed_write(commit.round):
-            await self._write(nullcontext(), lambda: replace_file(self._disk, path, content), add_to_index)
+            add_to_index = partial(self._index_recent_file, commit.round, None)
+            await self._write(nullcontext(), partial(self.files.write, name, [content]), add_to_index)
 
     async def save_model(self, round_number: int, sha256: bytes, model: Buffer) -> None:
-        """Store a verified model durably."""
-        if self.has_model(round_number, sha256):
-            return
-        path = f"{RECENT_DIRECTORY}/{_format_model_name(round_number, sha256)}"
+        """Store a verified model durably, unless it is stored already."""
+        if not self.has_model(round_number, sha256):
+            await self._write_model(
+                (round_number, sha256), model, partial(self._index_recent_file, round_number, sha256)
+            )
 
-        def write_file() -> None:
-            with stage_replacement(self._disk, path) as temporary_path:
-                self._spare_files.create(temporary_path)
-                if self._disk.read(temporary_path, len(model), 1):  # Only a damaged spare is longer.
-                    self._disk.create(temporary_path)
-                self._disk.write(temporary_path, 0, [model])
+    async def _write_model(self, key: ModelKey, model: Buffer, add_to_index: Callable[[], None]) -> None:
+        def update_index() -> None:
+            self.deltas.derived.discard(key)
+            add_to_index()
 
-        def add_to_index() -> None:
-            self._index_file(round_number, sha256)
-            self.recent_rounds[round_number] = None
+        with self._index_failed_write(*key):
+            await self._write(
+                self._model_lock, partial(self.files.write, format_model_name(*key), [model]), update_index
+            )
 
-        with self._index_failed_write(round_number, sha256):
-            await self._write(self._model_lock, write_file, add_to_index)
+    async def save_delta(self, step: DeltaStep, data: Buffer, kinds: TensorKinds) -> None:
+        """Store the verified chunks of step durably. Its model becomes derived, unless it is stored or damaged."""
+        file = DeltaFile.from_step(step)
+
+        def update_index() -> None:
+            self.deltas.written.add(file)
+            self.deltas.files[file.key] = file
+            if self.has_model(*file.parent_key) and not (
+                self.has_model(*file.key) or file.key in self._damaged_files
+            ):
+                self.deltas.derived.add(file.key)
+                self._index_recent_file(*file.key)
+
+        if file.key not in self.deltas.files or not self.has_model(*file.key):
+            self.deltas.written.add(file)
+            with self._index_failed_write(*file.key):
+                await self._write(
+                    self._model_lock, partial(deltas.write_delta, self.files, step, data, kinds), update_index
+                )
+
+    async def read_step(self, file: DeltaFile) -> DeltaStep:
+        """Raises OSError."""
+        return await self.run_on_disk(lambda: deltas.read_trailer(self.files, file).step)
+
+    def is_derived(self, round_number: int) -> bool:
+        return any((round_number, sha256) in self.deltas.derived for sha256 in self.list_models(round_number))
+
+    async def save_checkpoint(self, round_number: int) -> None:
+        """Store each derived model of a round whole, unless it is damaged. Raises OSError."""
+        for key in [(round_number, item) for item in self.list_models(round_number)]:
+            async with self._checkpoint_lock if key in self.deltas.derived else nullcontext():
+                if key in self.deltas.derived and (step := await self._run_check(key, self._read_last_step)):
+                    model = await self.read_model(round_number, step.model)
+                    if model and self.has_model(*key):
+                        await self._write_model(key, model, lambda: None)
+                        self.verification_times.pop(round_number, None)
+
+    def _read_last_step(self, chain: list[DeltaFile]) -> DeltaStep | None:
+        return deltas.read_trailer(self.files, chain[-1]).step if chain else None
+
+    def _list_derived_models(self) -> list[ModelKey]:
+        """Return those whose chains must stay. A damaged one may be readable again later."""
+        return [key for key in self.deltas.derived if self.has_model(*key) or key in self._damaged_files]
+
+    async def remove_obsolete_deltas(self) -> None:
+        """Delete the deltas and checkpoints that no stored model and no catch-up needs."""
+        record = self._context.ledger.record
+        async with self._model_lock:
+            if names := self.deltas.pop_obsolete_names(
+                self._list_derived_models(), record.round, record.body.model.size
+            ):
+                try:
+                    await self.run_on_disk(partial(self.files.remove, names))
+                except OSError as error:  # The next start finds them again.
+                    logger.warning("cannot remove obsolete deltas: %s", error)
 
     async def move_to_archive(self, commit: Commit) -> None:
         """Make the record and, if it is here, the model an archive copy, and remove the candidates that lost."""
+        await self.save_checkpoint(commit.round)
         sha256 = commit.record.body.model.sha256
-        hashes = [sha256] if self.has_model(commit.round, sha256) else []
+        if self.has_model(commit.round, sha256) and (commit.round, sha256) in self.deltas.derived:
+            raise OSError(f"cannot read the model of round {commit.round}")
+        names = [format_record_name(commit.round)]
+        names += [format_model_name(commit.round, sha256)] if self.has_model(commit.round, sha256) else []
         others = [*self.list_models(commit.round), *self._unusable_models.get(commit.round, ())]
         losers = [other for other in others if other != sha256]
-
-        def move_files() -> None:
-            model_names = [_format_model_name(commit.round, item) for item in hashes]
-            for name in (_format_record_name(commit.round), *model_names):
-                try:
-                    self._disk.rename(f"{RECENT_DIRECTORY}/{name}", f"{ARCHIVE_DIRECTORY}/{name}")
-                except FileNotFoundError:
-                    self._disk.get_identity(f"{ARCHIVE_DIRECTORY}/{name}")  # Raises unless already moved.
-            for other in losers:
-                for directory in (RECENT_DIRECTORY, ARCHIVE_DIRECTORY):
-                    self._disk.remove(f"{directory}/{_format_model_name(commit.round, other)}")
-            self._disk.sync_directory(ARCHIVE_DIRECTORY)
-            self._disk.sync_directory(RECENT_DIRECTORY)
+        move_files = partial(
+            self.files.move_to_archive, names, [format_model_name(commit.round, item) for item in losers]
+        )
 
         def update_index() -> None:
             for other in losers:
@@ -589,54 +629,46 @@ class RoundStore:
 
     async def link_unproven_rounds(self) -> None:
         """Hard-link every stored round into UNPROVEN_DIRECTORY, where a prune does not delete it. Raises OSError."""
-
-        def link_files() -> None:
-            for directory, parent in ((ABANDONED_DIRECTORY, "."), (UNPROVEN_DIRECTORY, ABANDONED_DIRECTORY)):
-                self._disk.make_directory(directory)
-                self._disk.sync_directory(parent)
-            for directory in (RECENT_DIRECTORY, ARCHIVE_DIRECTORY):  # Files move only in this direction.
-                for name in filter(_NAME_PATTERN.fullmatch, self._disk.list_directory(directory)):
-                    with suppress(FileExistsError, FileNotFoundError):
-                        self._disk.link(f"{directory}/{name}", f"{UNPROVEN_DIRECTORY}/{name}")
-            self._disk.sync_directory(UNPROVEN_DIRECTORY)
-
-        await self.run_on_disk(link_files)
+        for round_number in sorted(filter(self.has_record, self.recent_rounds)):
+            await self.save_checkpoint(round_number)
+        await self.run_on_disk(self.files.link_unproven_rounds)
 
     async def remove_round(self, round_number: int, keeps_record: bool = False) -> None:
         hashes = [*self._models.pop(round_number, ()), *self._unusable_models.pop(round_number, ())]
-        names = [_format_model_name(round_number, sha256) for sha256 in hashes]
+        names = [format_model_name(round_number, sha256) for sha256 in hashes]
         self.verification_times.pop(round_number, None)
         for sha256 in hashes if keeps_record else (*hashes, None):
             self._damaged_files.pop((round_number, sha256), None)
         if not keeps_record:
-            names.append(_format_record_name(round_number))
+            names.append(format_record_name(round_number))
             self._records.discard(round_number)
             self.recent_rounds.pop(round_number, None)
             self.archived_rounds.pop(round_number, None)
             self.suspect_rounds.discard(round_number)
             self.unreadable_rounds.discard(round_number)
         try:
-            await self._write(self._model_lock, lambda: self._remove_files(names), lambda: None)
+            async with self._model_lock:
+                await self._write(nullcontext(), self._prepare_removal(names), lambda: None)
         except OSError:
             self._undeleted_names.update(dict.fromkeys(names, round_number))
             raise
 
-    def _remove_files(self, names: list[str]) -> None:
-        # A move whose fsync failed leaves files in archive/ that the index has under rounds/.
-        for directory, name in itertools.product((RECENT_DIRECTORY, ARCHIVE_DIRECTORY), names):
-            is_reusable = directory == RECENT_DIRECTORY and not name.endswith(".record")
-            remove = self._spare_files.remove if is_reusable else self._disk.remove
-            remove(f"{directory}/{name}")
+    def _prepare_removal(self, names: list[str]) -> Callable[[], None]:
+        """Return the function that removes names, and keeps those that start a chain. The caller has _model_lock."""
+        keys = self.deltas.list_checkpoints(self._list_derived_models())
+        kept = {format_model_name(*key): key for key in keys if format_model_name(*key) in names}
+        self.deltas.checkpoints.update(kept.values())
+        return partial(self.files.remove, names, kept)
 
     async def retry_removals(self) -> None:
         """Delete the files that remove_round could not, unless they have been stored again."""
         for name, round_number in list(self._undeleted_names.items()):
             async with self._model_lock, self._record_lock:
                 hashes = [*self.list_models(round_number), *self._unusable_models.get(round_number, ())]
-                stored_names = [_format_model_name(round_number, sha256) for sha256 in hashes]
+                stored_names = [format_model_name(round_number, sha256) for sha256 in hashes]
                 if round_number in self.recent_rounds or round_number in self.archived_rounds:
-                    stored_names.append(_format_record_name(round_number))
+                    stored_names.append(format_record_name(round_number))
                 with suppress(OSError):
                     if name not in stored_names:
-                        await self.run_on_disk(partial(self._remove_files, [name]))
+                        await self.run_on_disk(self._prepare_removal([name]))
                     del self._undeleted_names[name]

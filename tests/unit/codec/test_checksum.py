@@ -10,14 +10,19 @@ from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 
 from hubfleet.aggregation.manifest import ChunkLayout
+from hubfleet.codec.addition import WrongModelError
 from hubfleet.codec.checksum import WEIGHT_PERIOD, Checksum, ChecksumCalculator, combine_checksums
-from hubfleet.dissemination.rebuild import WrongModelError, find_wrong_chunks, rebuild_model
+from hubfleet.codec.chunks import ChunkCodec
+from hubfleet.dissemination.evaluation import ModelBuilder
+from hubfleet.dissemination.model_buffer import ModelBuffer
+from hubfleet.dissemination.target import Target
 from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.record import ModelManifest
+from hubfleet.model import arithmetic
 from hubfleet.model.files import encode_weights
 from hubfleet.model.header import DTYPE_NAMES, extract_header, get_dtype, is_float_dtype
 from hubfleet.model.layout import Layout
-from hubfleet.overlay.plan import CandidateDelta, split_into_shards
+from hubfleet.overlay.plan import split_into_shards
 
 DTYPES = [get_dtype(code) for code in DTYPE_NAMES]
 
@@ -33,14 +38,28 @@ def sum_with_checksum(calculator, terms):
     return vector, combine_checksums([(pair, item) for pair, _, item in terms], calculator.are_statistics)
 
 
+def build_model(calculator, model, delta, round_number=1, checksum=None):
+    """Add the chunks of delta to model in place, in a random order."""
+    manifest = ModelManifest.from_model(delta, calculator.chunk_size)
+    target = Target(round_number, manifest, (), 0, None, ModelManifest.from_model(model))
+    codec = ChunkCodec(calculator.layout, calculator.chunk_size)
+    builder = ModelBuilder(calculator, codec, target, model, checksum, needs_magnitudes=True)
+    for index in np.random.default_rng(round_number).permutation(len(manifest.chunk_digests)).tolist():
+        builder.add_chunks(ModelBuffer(manifest, delta), 1 << index)
+    return builder
+
+
 def list_wrong_chunks(calculator, checksum, delta):
-    manifest = ModelManifest.from_model(delta, ChunkLayout(len(delta)).chunk_size)
-    return list_bits(find_wrong_chunks(calculator, CandidateDelta(1, (0,), manifest, checksum), delta))
+    header = calculator.layout.header
+    model = memoryview(bytearray(header.ljust(calculator.layout.model_size, b"\0")))
+    return list_bits(build_model(calculator, model, delta, checksum=checksum).wrong_chunks)
 
 
 def rebuild_result(layout, parent, delta, round_number=1):
     """Return the model, and the result that a peer reports for it."""
-    return rebuild_model(layout, parent, ModelManifest.from_model(parent), delta, round_number, True)
+    calculator = ChecksumCalculator(layout, ChunkLayout(layout.vector_size).chunk_size)
+    model = memoryview(bytearray(parent))
+    return model, build_model(calculator, model, delta, round_number).finish()
 
 
 def assert_rebuild_is_deterministic(layout, parent, delta, round_number=1):
@@ -50,6 +69,7 @@ def assert_rebuild_is_deterministic(layout, parent, delta, round_number=1):
     assert rebuild_result(copy.deepcopy(layout), *copies, round_number)[1] == result
     assert result.model.sha256 == hashlib.sha256(model).digest()
     assert result.model.matches(model)
+    assert bytes(model) == bytes(layout.apply_delta(parent, delta, round_number))
     return model
 
 
@@ -172,7 +192,7 @@ def test_no_cell_spans_two_shards(block_count, hub_count):
 
 
 @pytest.mark.parametrize("dtype", [dtype for dtype in DTYPES if dtype.kind != "b"], ids=str)
-@pytest.mark.parametrize("error", ["unchanged", "twice", "one value", "header", "wrong delta"])
+@pytest.mark.parametrize("error", ["unchanged", "twice", "one value", "wrong delta"])
 def test_wrong_model_is_found_in_every_dtype(dtype, error, monkeypatch):
     """A wrong delta fails its checksum. Any other error fails the second computation."""
     weights, trained = ({"weight": np.full(2 * WEIGHT_PERIOD, value, dtype)} for value in (8, 9))
@@ -186,15 +206,14 @@ def test_wrong_model_is_found_in_every_dtype(dtype, error, monkeypatch):
         wrong_chunks = list_wrong_chunks(calculator, calculator.compute_checksum(delta), wrong_delta)
         assert wrong_chunks == list(ChunkLayout(layout.vector_size).chunks)
         return
-    wrong_model = {
-        "unchanged": parent,
-        "twice": layout.apply_delta(model, delta),
-        "one value": model,
-        "header": bytes(model).replace(b"weight", b"weighT"),
-    }[error]
-    if error == "one value":
-        layout.decode_weights(wrong_model)["weight"][-5] = 8
-    monkeypatch.setattr(layout, "apply_delta", lambda *arguments: wrong_model)
+    add_values = arithmetic.add_values
+
+    def add_wrongly(base, values, output, *arguments):
+        add_values(base, values * {"unchanged": 0, "twice": 2}.get(error, 1), output, *arguments)
+        if error == "one value":
+            output[-1] = 8
+
+    monkeypatch.setattr(arithmetic, "add_values", add_wrongly)
 
     with pytest.raises(WrongModelError):
         rebuild_result(layout, parent, delta)

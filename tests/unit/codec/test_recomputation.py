@@ -6,7 +6,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hubfleet.codec.recomputation import compute_verified_sum, is_correct_model
+from hubfleet.codec.addition import ModelAdder, WrongModelError
+from hubfleet.codec.recomputation import compute_verified_sum
+from hubfleet.model import arithmetic
 from hubfleet.model.files import encode_weights
 from hubfleet.model.header import DTYPE_NAMES, extract_header, get_dtype, is_float_dtype
 from hubfleet.model.layout import Layout
@@ -59,6 +61,14 @@ def draw_vector(rng, layout):
     return vector
 
 
+def add_verified(layout, parent, vector, round_number=1):
+    model = memoryview(bytearray(parent))
+    adder = ModelAdder(layout, model, round_number, is_verified=True)
+    adder.add_range(0, vector)
+    adder.finish()
+    return bytes(model)
+
+
 @settings(derandomize=True, deadline=None, max_examples=150)
 @given(st.integers(0, 2**32), st.integers(0, 2**40))
 def test_correct_model_is_accepted(seed, round_number):
@@ -66,7 +76,7 @@ def test_correct_model_is_accepted(seed, round_number):
     layout, parent = create_model(rng)
     vector = draw_vector(rng, layout)
     model = layout.apply_delta(parent, vector, round_number)
-    assert is_correct_model(layout, parent, vector, model, round_number)
+    assert add_verified(layout, parent, vector, round_number) == bytes(model)
 
 
 @settings(derandomize=True, deadline=None, max_examples=150)
@@ -84,21 +94,30 @@ def test_correct_sum_is_accepted(seed, term_count, statistic_factor):
 
 
 @pytest.mark.parametrize("dtype", DTYPES, ids=str)
-@pytest.mark.parametrize("index", [1, 40_001, -1])
-def test_lowest_bit_of_one_value_of_a_model_is_checked(dtype, index):
+@pytest.mark.parametrize("index", [1, 40_001, 70_000])
+def test_lowest_bit_of_one_value_of_a_model_is_checked(dtype, index, monkeypatch):
     parent = encode_weights({"weight": np.zeros(70_001, dtype)})
     layout = Layout(extract_header(parent))
     vector = layout.subtract_weights({"weight": np.ones(70_001, dtype)}, parent)
-    model = layout.apply_delta(parent, vector, 1)
-    layout.decode_weights(model)["weight"].view(f"u{dtype.itemsize}")[index] ^= 1
-    assert not is_correct_model(layout, parent, vector, model, 1)
+    add_values = arithmetic.add_values
+
+    def add_wrongly(base, delta, output, round_number, first_index):
+        add_values(base, delta, output, round_number, first_index)
+        if 0 <= index - first_index < len(output):
+            output.view(f"u{dtype.itemsize}")[index - first_index] ^= 1
+
+    monkeypatch.setattr(arithmetic, "add_values", add_wrongly)
+    with pytest.raises(WrongModelError):
+        add_verified(layout, parent, vector)
 
 
 @pytest.mark.parametrize("dtype", [np.float16, ml_dtypes.bfloat16])
-def test_ignored_delta_below_the_spacing_of_16_bits_is_found(dtype):
+def test_ignored_delta_below_the_spacing_of_16_bits_is_found(dtype, monkeypatch):
     parent = encode_weights({"weight": np.ones(1000, dtype)})
     vector = np.full(1000, 1e-4, np.float32).tobytes()
-    assert not is_correct_model(Layout(extract_header(parent)), parent, vector, parent, 1)
+    monkeypatch.setattr(arithmetic, "add_values", lambda *arguments: None)
+    with pytest.raises(WrongModelError):
+        add_verified(Layout(extract_header(parent)), parent, vector)
 
 
 @pytest.mark.parametrize("name", ["float32.weight", "float32.mean", "float64.weight", "int64.weight"])

@@ -22,7 +22,7 @@ def test_hub_is_asked_first_for_the_chunks_of_its_shard_that_no_other_source_has
     delta = ModelManifest.from_chunk_digests(
         8, 1, tuple(compute_digest(bytes([index])) for index in range(8))
     )
-    target = Target(1, delta, hubs=(0, 1), live_peers=roster.bitmap, record=None, parent=delta)
+    target = Target(1, delta, hubs=(0, 1), live_peers=roster.bitmap, model=None, parent=delta)
     transfer = download.Download(context, target, ModelBuffer(delta), False, False, Mock(), Mock())
 
     transfer.request_chunks({0: 0b0011_1111, 2: 0b0000_0011}, Mock(has_room=Mock(side_effect=[True, False])))

@@ -29,7 +29,7 @@ def test_committed_round_gets_a_third_request_behind_an_upload(
     context.messenger.is_sending_to.return_value = is_uploading
     context.tasks.spawn.side_effect = lambda request: request.close()
     model = ModelManifest.from_chunk_digests(8, 1, (compute_digest(b"0"),) * 8)
-    target = Target(1, model, hubs=(0,), live_peers=roster.bitmap, record=None, parent=None)
+    target = Target(1, model, hubs=(0,), live_peers=roster.bitmap, model=None, parent=None)
 
     async def start_requests():
         download = Download(context, target, ModelBuffer(model), False, False, Mock(), Mock())

@@ -8,13 +8,14 @@ import numpy as np
 import pytest
 
 from hubfleet.aggregation.encoding import VectorCodec
-from hubfleet.codec.recomputation import is_correct_model
+from hubfleet.codec.addition import WrongModelError
 from hubfleet.errors import ConfigurationError, InvalidUpdateError
 from hubfleet.model.files import decode_file, encode_weights
 from hubfleet.model.header import extract_header
 from hubfleet.model.kinds import TensorKinds, describe_contradiction, read_declaration, resolve_kinds
 from hubfleet.model.layout import Layout
 from hubfleet.model.ties import View
+from tests.unit.codec.test_recomputation import add_verified
 
 ZEROS = np.zeros(8, np.float32)
 MATRIX = np.arange(6, dtype=np.float32).reshape(2, 3)
@@ -173,7 +174,7 @@ def test_views_stay_equal_and_follow_the_formula(seed, dtype, is_encoded):
             vector = codec.decode_chunks(codec.chunk_layout.chunks, chunks)
         parent, model = model, bytes(layout.apply_delta(model, vector, round_number))
 
-        assert is_correct_model(layout, parent, vector, model, round_number)
+        assert add_verified(layout, parent, vector, round_number) == model
         weights, storage = decode_file(model), np.zeros((3, 5, 40), dtype)
         views = draw_views(random.Random(seed), storage)[0]
         for name, view in views.items():
@@ -201,12 +202,17 @@ def test_transposed_copy_of_a_16_bit_tensor_stays_equal():
 
 
 @pytest.mark.parametrize("names", [["encoder"], ["decoder"], ["encoder", "decoder"]], ids=str)
-def test_wrong_value_of_a_tied_tensor_is_detected(names):
+def test_wrong_value_of_a_tied_tensor_is_detected(names, monkeypatch):
     model = create_transposed_model()
-    layout, wrong = create_layout(model), bytearray(model)
-    for name in names:
-        layout.decode_weights(wrong)[name][1, 1] = 2
-    assert not is_correct_model(layout, model, bytes(layout.vector_size), wrong, 1)
+    layout = create_layout(model)
+
+    def finish_wrongly(result, parent_statistics):
+        for name in names:
+            layout.decode_weights(result)[name][1, 1] = 2
+
+    monkeypatch.setattr(layout, "finish_addition", finish_wrongly)
+    with pytest.raises(WrongModelError):
+        add_verified(layout, model, bytes(layout.vector_size))
 
 
 def test_update_that_separates_tied_tensors_is_refused():

@@ -1,0 +1,166 @@
+"""Finds the way to a model that takes the fewest bytes over the site's link: the whole model, or deltas in order.
+
+The deltas start from a model on this disk, or from one that the site has whole. A peer that skips rounds lacks their
+records, so it asks a neighbour for their DeltaSteps. It uses only steps that lead to the model of its own ledger.
+"""
+
+import asyncio
+import math
+from collections.abc import Callable
+from contextlib import suppress
+from typing import NamedTuple
+
+from hubfleet.codec.checksum import ChecksumCalculator
+from hubfleet.context import PeerContext
+from hubfleet.dissemination.chunk_server import ChunkServer
+from hubfleet.dissemination.target import EMPTY_DELTA, Target
+from hubfleet.ledger.record import EncodedRecord, ModelManifest, RoundNumber
+from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.tasks import get_time
+from hubfleet.store.deltas import MAX_CATCH_UP_ROUND_COUNT, DeltaStep
+from hubfleet.store.files import ModelKey
+from hubfleet.store.round_store import RoundStore
+from hubfleet.transport.channel import Message
+from hubfleet.transport.messenger import Reply
+
+
+class ListSteps(Message, frozen=True):
+    """Answered with the consecutive DeltaSteps of these rounds that the receiver knows, from last_round down."""
+
+    first_round: RoundNumber
+    last_round: RoundNumber
+
+
+class Cost(NamedTuple):
+    imported_bytes: int
+    received_bytes: int
+
+
+class Path(NamedTuple):
+    cost: Cost
+    first_target: Target
+
+
+def is_valid_delta(calculator: ChecksumCalculator, delta: ModelManifest) -> bool:
+    """Return whether delta, which another peer has sent, describes a vector of this layout, or is EMPTY_DELTA."""
+    size, chunk_size, sizes = calculator.layout.vector_size, calculator.chunk_size, delta.chunk_sizes
+    if (delta.size, delta.chunk_size, len(delta.chunk_digests)) != (
+        size,
+        chunk_size,
+        math.ceil(size / chunk_size),
+    ):
+        return delta == EMPTY_DELTA
+    return not sizes or (len(sizes) == len(delta.chunk_digests) and max(sizes) <= chunk_size)
+
+
+class DeltaPaths:
+    def __init__(
+        self,
+        context: PeerContext,
+        store: RoundStore,
+        server: ChunkServer,
+        calculator: ChecksumCalculator,
+        on_steps: Callable[[], None],
+    ) -> None:
+        """on_steps is called when a request for steps has ended or is overdue."""
+        self.failed_keys: set[ModelKey] = set()
+        """The targets that no path may use."""
+        self._context = context
+        self._store = store
+        self._server = server
+        self._calculator = calculator
+        self._on_steps = on_steps
+        self._steps: dict[int, DeltaStep] = {}
+        self._request_times: dict[int, float] = {}
+        """When each neighbour was last sent ListSteps, since the held round changed."""
+        self._first_request_time = math.inf
+        self._task: asyncio.Task[None] | None = None
+        context.messenger.serve(ListSteps, self._serve_steps)
+
+    @property
+    def is_first_request_pending(self) -> bool:
+        """Whether the download of a whole model should wait for its answer."""
+        max_delay = self._context.settings.catch_up_heartbeat_interval
+        return self._task is not None and 0 <= get_time() - self._first_request_time < max_delay
+
+    def discard_rounds(self, held_round: int) -> None:
+        self.failed_keys = {key for key in self.failed_keys if key[0] > held_round}
+        self._request_times, self._first_request_time = {}, math.inf
+        # The neighbours in the site may be one step behind.
+        self._steps = {number: step for number, step in self._steps.items() if number >= held_round}
+
+    def measure_cost(self, target: Target) -> Cost:
+        chunks = self._server.get_site_chunks(target), self._server.get_chunks(target)
+        return Cost(*map(target.count_missing_bytes, chunks))
+
+    def find_path(self, record: EncodedRecord) -> Path | None:
+        """Return the cheapest deltas that lead to the model of record, unless the whole model is cheaper."""
+        whole_cost, paths = self.measure_cost(Target.from_record(record)), []
+        round_number, model, cost = record.round, record.body.model, Cost(0, 0)
+        while round_number > self._server.held_round:
+            step = self._find_step(round_number, record)
+            if step is None or step.model.sha256 != model.sha256:
+                self._request_steps(round_number)
+                break
+            hubs = record.body.hubs if round_number == record.round else ()
+            target = Target(round_number, step.delta, hubs, record.live_peers, model, step.parent)
+            cost = Cost(*map(sum, zip(cost, self.measure_cost(target), strict=True)))
+            if cost > whole_cost or target.key in self.failed_keys:
+                break
+            round_number, model = round_number - 1, step.parent
+            if self._store.has_model(round_number, model.sha256):
+                paths.append(Path(cost, target))
+                break
+            parent = Target(round_number, model, (), record.live_peers, model, None, is_site_only=True)
+            imported_bytes, received_bytes = self.measure_cost(parent)
+            if not imported_bytes and parent.key not in self.failed_keys:
+                paths.append(Path(cost._replace(received_bytes=cost.received_bytes + received_bytes), parent))
+        return min(
+            (path for path in paths if path.cost <= whole_cost), key=lambda path: path.cost, default=None
+        )
+
+    def _find_step(self, round_number: int, proposal: EncodedRecord | None = None) -> DeltaStep | None:
+        parent, commit = map(self._store.find_cached_commit, (round_number - 1, round_number))
+        record = proposal if proposal and proposal.round == round_number else commit and commit.record
+        if not (parent and record):
+            return self._steps.get(round_number)
+        parent_model, model, delta = parent.record.body.model, record.body.model, record.body.delta
+        if not (is_valid_delta(self._calculator, delta) if delta else model == parent_model):
+            return None
+        return DeltaStep(round_number, parent_model, delta or EMPTY_DELTA, model)
+
+    def _request_steps(self, last_round: int) -> None:
+        """Ask a neighbour that has the next delta, or one in the site that is ahead of this peer."""
+        context, adverts, first_round = self._context, self._server.adverts, self._server.held_round + 1
+        in_site = [item for item in adverts.list_newer_sources(first_round) if context.is_in_site(item)]
+        sources = (*in_site, *adverts.list_delta_sources(first_round))
+        min_time = get_time() - (interval := context.settings.catch_up_heartbeat_interval)
+        source = min(sources, key=lambda item: self._request_times.get(item, -math.inf), default=None)
+        if (
+            self._task is None
+            and source is not None
+            and self._request_times.get(source, -math.inf) < min_time
+        ):
+            self._request_times[source] = get_time()
+            self._first_request_time = min(self._first_request_time, get_time())
+            asyncio.get_running_loop().call_later(interval + 0.002, self._on_steps)
+            self._task = context.tasks.spawn(self._fetch_steps(source, ListSteps(first_round, last_round)))
+
+    async def _fetch_steps(self, source: int, request: ListSteps) -> None:
+        with suppress(OSError):
+            async with asyncio.timeout(self._context.settings.failure_timeout):  # Its disk may hang.
+                steps, _ = await self._context.messenger.call(source, request, list[DeltaStep])
+            self._steps |= {
+                step.round: step for step in steps if is_valid_delta(self._calculator, step.delta)
+            }
+        self._task = None
+        self._on_steps()
+
+    async def _serve_steps(self, sender: int, request: ListSteps, payload: Buffer) -> Reply:
+        files, steps = self._server.list_delta_files(), []
+        for round_number in range(request.last_round, request.first_round - 1, -1)[:MAX_CATCH_UP_ROUND_COUNT]:
+            step = self._find_step(round_number)
+            if step is None and round_number not in files:
+                break
+            steps.append(step or await self._store.read_step(files[round_number]))
+        return steps, b""

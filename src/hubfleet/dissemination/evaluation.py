@@ -1,0 +1,133 @@
+"""Computes a round's model as its delta arrives: each chunk is decoded, checked and added to a copy of the parent."""
+
+from functools import partial
+
+from hubfleet.codec.addition import ModelAdder, WrongModelError
+from hubfleet.codec.checksum import Checksum, ChecksumCalculator
+from hubfleet.codec.chunks import ChunkCodec
+from hubfleet.context import PeerContext
+from hubfleet.dissemination.model_buffer import ModelBuffer
+from hubfleet.dissemination.target import Target
+from hubfleet.ledger.bitmap import list_bits
+from hubfleet.ledger.record import USUAL_CHUNK_BYTES, ModelManifest
+from hubfleet.overlay.plan import CandidateResult
+from hubfleet.runtime.tasks import Signal, run_concurrently
+from hubfleet.store.deltas import is_small_delta
+from hubfleet.store.round_store import RoundStore
+
+
+class ModelBuilder:
+    """Turns model, a writable copy of the parent, into that of target. The methods block, and raise WrongModelError."""
+
+    def __init__(
+        self,
+        calculator: ChecksumCalculator,
+        codec: ChunkCodec,
+        target: Target,
+        model: memoryview,
+        checksum: Checksum | None,
+        needs_magnitudes: bool,
+    ) -> None:
+        self.wrong_chunks = 0
+        """The bitmap of those that do not match checksum."""
+        self.is_complete = True
+        """False once a chunk could not be added."""
+        self._calculator = calculator
+        self._codec = codec
+        self._target = target
+        self._model = model
+        self._checksum = checksum
+        self._magnitudes = codec.layout.measure_magnitudes(model) if needs_magnitudes else ()
+        self._adder = ModelAdder(codec.layout, model, target.round, is_verified=True)
+
+    def add_chunks(self, delta: ModelBuffer, chunks: int) -> None:
+        for index in list_bits(chunks):
+            offset, data = index * self._codec.chunk_size, delta.get_chunk(index)
+            try:
+                values = self._codec.decode(index, data)
+                if self._checksum and self._calculator.find_wrong_offsets(self._checksum, offset, values):
+                    self.wrong_chunks |= 1 << index
+                if len(data):
+                    self._adder.add_range(offset, values)
+            except ValueError:
+                self.wrong_chunks, self.is_complete = self.wrong_chunks | 1 << index, False
+
+    def finish(self) -> CandidateResult:
+        parent, has_delta = self._target.parent, bool(self._target.manifest.chunk_digests)
+        assert parent is not None
+        has_same_statistics = self._adder.finish() if has_delta else True
+        # In store version 1, small models have chunks of the usual size too.
+        chunk_size = None if has_delta and parent.chunk_size == USUAL_CHUNK_BYTES else parent.chunk_size
+        return CandidateResult(
+            ModelManifest.from_model(self._model, chunk_size), has_same_statistics, self._magnitudes
+        )
+
+
+class DeltaEvaluation:
+    """Once task is done, model is None if the parent cannot be read, and result is None if the addition has failed."""
+
+    def __init__(
+        self,
+        context: PeerContext,
+        store: RoundStore,
+        calculator: ChecksumCalculator,
+        codec: ChunkCodec,
+        target: Target,
+        delta: ModelBuffer,
+        checksum: Checksum | None,
+        changed: Signal,
+    ) -> None:
+        """checksum is that of a candidate delta. changed fires for each chunk of delta, and is fired at the end."""
+        self.inputs = target.key, target.parent, delta
+        self.checksum = checksum
+        self.model: memoryview | None = None
+        self.result: CandidateResult | None = None
+        self.wrong_chunks = 0
+        self.may_derive = False
+        """Whether the delta alone may be stored, since the files of the parent are intact."""
+        needs_magnitudes = checksum is not None and not context.ledger.record.size_history.model_magnitudes
+        self._create_builder = partial(
+            ModelBuilder, calculator, codec, target, checksum=checksum, needs_magnitudes=needs_magnitudes
+        )
+        self._context = context
+        self._store = store
+        self._changed = changed
+        self.task = context.tasks.spawn(self._evaluate(target, delta))
+        self.task.add_done_callback(lambda _: changed.notify())
+
+    async def _evaluate(self, target: Target, delta: ModelBuffer) -> None:
+        async def verify_parent(parent: ModelManifest) -> None:
+            self.may_derive = await self._store.verify_parent(target.round - 1, parent)
+
+        async def compute_model(parent: ModelManifest) -> None:
+            self.model = await self._store.read_model(target.round - 1, parent, needs_copy=True)
+            try:
+                if self.model is not None:
+                    await self._add_chunks(self.model, delta)
+            except WrongModelError as error:
+                self._context.faults.report_own_fault(str(error))
+
+        assert target.parent is not None
+        if self._context.settings.is_compact and is_small_delta(target.manifest, target.parent):
+            await run_concurrently([compute_model(target.parent), verify_parent(target.parent)])
+        else:
+            await compute_model(target.parent)
+
+    async def _add_chunks(self, model: memoryview, delta: ModelBuffer) -> None:
+        builder, remaining = None, (1 << len(delta.manifest.chunk_digests)) - 1
+
+        def add_chunks(chunks: int) -> ModelBuilder:
+            current = builder or self._create_builder(model)
+            current.add_chunks(delta, chunks)
+            if chunks == remaining and current.is_complete:
+                self.result = current.finish()
+            return current
+
+        while remaining or builder is None:
+            chunks = remaining & (delta.chunks | ~delta.all_chunks)
+            if remaining and not chunks:
+                await self._changed.wait()
+                continue
+            builder = await self._context.disk.run(partial(add_chunks, chunks))
+            remaining &= ~chunks
+        self.wrong_chunks = builder.wrong_chunks

@@ -1,0 +1,186 @@
+"""In the compact precision a peer stores deltas beside a checkpoint (rule S3), and they serve the catch-up."""
+
+import dataclasses
+import math
+
+import pytest
+
+from hubfleet.ledger.roster import Precision, Settings
+from simulator import Simulation, create_sites, store
+from simulator.traffic import record_transfers
+from tests.simulation.fleets import create_config
+from tests.simulation.test_membership import commit_change
+
+SETTINGS = Settings(round_period=4.0, collect_timeout=3.0, precision=Precision.COMPACT)
+CONFIG = create_config(
+    create_sites(3, *[1] * 12),
+    settings=SETTINGS,
+    training_time=0.2,
+    coordinates_per_peer=16,
+    dense_value_count=20_000,
+)
+
+
+def read_chain(host, simulation, round_number):
+    return store.read_durable_chain(
+        host.disk.files, round_number, simulation.history.reports[round_number].model_hash
+    )
+
+
+def count_deltas(host, simulation):
+    return read_chain(host, simulation, host.get_status().round)[1]
+
+
+def find_host_with_chain(simulation, min_length=3):
+    """Return a peer without a role whose next round is no checkpoint either."""
+
+    def list_hosts():
+        hosts = simulation.list_other_hosts(simulation.find_hosts_with_role("hub"))
+        return [host for host in hosts if min_length <= count_deltas(host, simulation) < 10]
+
+    simulation.start_all()
+    simulation.wait_for_round(1, simulation.hosts)
+    simulation.run_until(list_hosts, 200, "a chain")
+    return list_hosts()[0]
+
+
+def test_peers_write_checkpoints_in_turn_and_the_archive_has_whole_models():
+    """An archive copy is a checkpoint too, so long chains need a large fleet."""
+    with Simulation(dataclasses.replace(CONFIG, sites=create_sites(27, *[1] * 5))) as simulation:
+        lengths = set()
+        simulation.start_all()
+        for round_number in range(1, 21):
+            simulation.wait_for_round(round_number, simulation.hosts)
+            lengths.update(count_deltas(host, simulation) for host in simulation.hosts)
+
+        assert 12 <= max(lengths) <= 16
+        for number in range(1, 20):
+            recent_path, archive_path = store.get_model_paths(
+                number, simulation.history.reports[number].model_hash
+            )
+            writers = [
+                host
+                for host in simulation.hosts
+                if host.synced_paths & {recent_path, archive_path} == {recent_path}
+            ]
+            assert all((number + host.id) % 15 == 0 for host in writers)
+        for host in simulation.hosts:
+            paths = host.disk.files.get_files()
+            assert sum(path.endswith(".checkpoint") for path in paths) <= 2
+            assert all(
+                path.endswith((".record", ".safetensors"))
+                for path in store.list_archive_paths(host.disk.files)
+            )
+        simulation.finish()
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_power_cut_at_any_write_loses_no_reported_round(seed):
+    with Simulation(CONFIG, seed) as simulation:
+        simulation.start_all()
+        simulation.wait_for_round(1, simulation.hosts)
+        cut_counts = set()
+
+        def cut_power(host, operation_count):
+            round_number = host.get_status().round
+            host.lose_power()
+            assert round_number is None or read_chain(host, simulation, round_number)
+            cut_counts.add(operation_count)
+
+        for first_count in range(0, 120, 5):  # A round takes a peer up to about 100 operations.
+            victims = simulation.create_rng(f"victims {first_count}").sample(simulation.hosts, 5)
+            for count, host in enumerate(victims, first_count):
+                host.crash_inside_disk_function(count, lambda host, count=count: cut_power(host, count))
+            simulation.run_until(lambda: not any(host.is_responsive for host in victims), 200, "the cuts")  # noqa: B023
+            for host in victims:
+                host.start()
+            simulation.wait_for_round(simulation.history.latest_round + 1, simulation.hosts)
+            assert not any(host.peer.components.state.fence for host in victims)
+
+        assert len(cut_counts) == 120
+        simulation.finish()
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("is_deleted", [False, True])
+@pytest.mark.parametrize("target", ["checkpoint", "oldest delta", "newest delta"])
+def test_damaged_chain_is_replaced_before_the_next_vote(target, is_deleted, is_restarted):
+    with Simulation(CONFIG) as simulation:
+        host = find_host_with_chain(simulation)
+        simulation.wait_for_round(simulation.history.latest_round, simulation.hosts)
+        held_round, length = host.get_status().round, count_deltas(host, simulation)
+        number = held_round - {"checkpoint": length, "oldest delta": length - 1, "newest delta": 0}[target]
+        model_hash = (
+            simulation.history.reports[number].model_hash
+            if number
+            else store.hash_model(simulation.initial_model)
+        )
+        for path in store.list_model_paths(host.disk.files.get_files(), number, model_hash):
+            host.flip_bit(path)
+            if is_deleted:
+                host.disk.run_now(lambda path=path: host.disk.remove(path))
+        assert read_chain(host, simulation, held_round) is None
+        if is_restarted:
+            host.kill()
+            host.start()
+            simulation.run_until(lambda: host.peer.components.state.fence, 1, "the fence")
+
+        simulation.run_until(lambda: (host.get_status().round or 0) > held_round, 60, "the next round")
+
+        assert read_chain(host, simulation, host.get_status().round)
+        simulation.finish()
+
+
+def test_prune_of_all_but_the_latest_round_keeps_its_chain():
+    with Simulation(CONFIG) as simulation:
+        host = find_host_with_chain(simulation)
+        prune_round = commit_change(simulation, host, pruned_round_count=simulation.history.latest_round)
+        simulation.wait_for_round(prune_round, simulation.hosts)
+        simulation.run_for(1.0)
+        rounds = {host: host.get_status().round for host in simulation.hosts}
+        assert max(count_deltas(host, simulation) for host in simulation.hosts) >= 3
+
+        for host in simulation.hosts:
+            host.lose_power()
+        simulation.partition(*([host] for host in simulation.hosts))
+        simulation.start_all()
+        simulation.run_for(30.0)
+
+        for host in simulation.hosts:
+            view = simulation.history.views[rounds[host]]
+            model = simulation.call_peer(host, lambda peer, view=view: peer.get_model(view.round))
+            assert (host.get_status().round, store.hash_model(bytes(model))) == (view.round, view.model_hash)
+        simulation.finish()
+
+
+def measure_catch_up(missed_count, nonempty_count):
+    """Return the models that the first site imports, and the size of the missed deltas in models."""
+    with Simulation(dataclasses.replace(CONFIG, sites=create_sites(3, *[1] * 6))) as simulation:
+        site, others = simulation.hosts[:3], simulation.hosts[3:]
+        simulation.start_all()
+        simulation.wait_for_round(2, simulation.hosts)
+        for host in site:
+            host.lose_power()
+        first_round, delta_bytes = simulation.history.latest_round + 1, 0
+        for number in range(first_round, first_round + missed_count):
+            simulation.workload.is_submitting = number < first_round + nonempty_count - 1
+            simulation.wait_for_round(number, others)
+            delta = others[0].ledger.record.body.delta
+            delta_bytes += delta.encoded_size if delta else 0
+        transfers = record_transfers(simulation)
+        for host in site:
+            host.start()
+        simulation.wait_for_round(number, site)
+        assert simulation.history.latest_round == number
+        imported = sum(item.size for item in transfers if item.is_wan and item.destination in site)
+        simulation.workload.is_submitting = True
+        simulation.finish()
+        return imported, delta_bytes / (4 * simulation.config.value_count)
+
+
+@pytest.mark.parametrize(("missed_count", "nonempty_count"), [(1, 1), (3, 3), (12, 12), (100, 100), (100, 4)])
+def test_site_catches_up_by_the_fewer_bytes(missed_count, nonempty_count):
+    imported, deltas = measure_catch_up(missed_count, nonempty_count)
+
+    assert (deltas > 1) == (nonempty_count > 10)
+    assert math.isclose(imported, min(1, deltas), rel_tol=0.05)
