@@ -4,6 +4,8 @@ import random
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 
+import msgspec
+
 from hubfleet.ledger.roster import Member, Roster, Settings
 
 SPARE_COUNT = 8
@@ -137,6 +139,13 @@ def add_spares(config: FleetConfig, rng: random.Random) -> FleetConfig:
     sites = (*config.sites, replace(max(config.sites, key=lambda site: site.uplink_mbit or 0), peer_count=0))
     indexes = tuple(rng.choice((len(sites) - 1, rng.randrange(len(sites)))) for _ in range(SPARE_COUNT))
     return replace(config, sites=sites, spare_site_indexes=indexes)
+
+
+def add_timed_training(config: FleetConfig) -> FleetConfig:
+    """Return config with a round period that leaves its trainers time to spare."""
+    round_period = max(config.settings.round_period, 3 * config.training_time)
+    settings = msgspec.structs.replace(config.settings, round_period=round_period)
+    return replace(config, settings=settings, has_timed_training=True)
 
 
 def _generate_settings(rng: random.Random) -> Settings:

@@ -11,7 +11,7 @@ from typing import TextIO
 import msgspec
 
 from simulator.checkers.p5_progress import MAX_COMMIT_GAP_SECONDS
-from simulator.config import FleetConfig, add_spares, generate_config
+from simulator.config import FleetConfig, add_spares, add_timed_training, generate_config
 from simulator.faults.absences import MAX_ABSENT_ROUND_COUNT, leave_with_updates
 from simulator.faults.bootstrap import (
     bootstrap_after_window,
@@ -69,6 +69,8 @@ FIRST_SERVER_STEP_SEED = 1_300_000_000
 """Lower seeds lack the server's learning rate and momentum."""
 FIRST_COMPACT_SEED = 1_200_000_000
 """Lower seeds are exact throughout."""
+FIRST_TIMED_TRAINING_SEED = 1_400_000_000
+"""From here on, the trainers of every third seed start in time for the round's opening."""
 DENSE_TENSOR_PROBABILITY = 0.7
 
 
@@ -123,6 +125,8 @@ def run_seed(
     if has_site_faults := seed >= FIRST_SITE_FAULT_SEED or destroy_site.__name__ in fault_names:
         config = draw_acknowledgement(config, random.Random(f"{seed}/acknowledgement"))
     config = _draw_precision(seed, config, fault_names)
+    if seed >= FIRST_TIMED_TRAINING_SEED and (seed - FIRST_TIMED_TRAINING_SEED) % 3 == 0:
+        config = add_timed_training(config)
     absence_rng = random.Random(f"{seed}/absence")
     if has_absence := _draw_absence(seed, config, absence_rng, fault_names):
         settings = msgspec.structs.replace(config.settings, max_staleness=absence_rng.choice((0, 1, 4)))

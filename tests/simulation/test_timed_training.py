@@ -9,6 +9,7 @@ from hubfleet.ledger.roster import Settings
 from hubfleet.runtime.tasks import get_time
 from simulator import Simulation, Site
 from simulator.large_fleet import scale_flow_control
+from simulator.runner import FIRST_TIMED_TRAINING_SEED, run_seed
 from tests.simulation.fleets import create_config, run_to_round, wait_for_updates
 from tests.simulation.test_membership import submit_change
 
@@ -156,3 +157,8 @@ def test_site_below_its_stated_rate_is_included_without_delaying_the_others():
             assert_prompt_round(simulation, number, simulation.hosts[:20], 12.0)
         wait_for_updates(simulation, 1, 1.0)
         assert_prompt_round(simulation, 4, simulation.hosts[20:], 64.0 + 12.0)
+
+
+@pytest.mark.parametrize("seed", range(FIRST_TIMED_TRAINING_SEED, FIRST_TIMED_TRAINING_SEED + 9, 3))
+def test_random_faults_with_timed_training(seed):
+    assert run_seed(seed).violation is None, f"replay with: python -m simulator replay {seed} --log"
