@@ -185,7 +185,9 @@ class Run:
             is_audited=is_audited,
             cpu_seconds=time.process_time() - self._start_cpu_seconds,
             peak_memory_bytes=resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024,
-            link_bound_seconds=compute_link_bound(simulation.roster, 4 * simulation.config.coordinate_count),
+            link_bound_seconds=compute_link_bound(
+                simulation.roster, *[4 * simulation.config.value_count] * 2
+            ),
             sites=[host.site for host in simulation.hosts],
             rounds=self._rounds,
             elections=self._elections.results,

@@ -2,6 +2,7 @@ import dataclasses
 import errno
 import math
 import os
+import re
 import stat
 
 import msgspec
@@ -12,12 +13,15 @@ import typer
 from cryptography import x509
 from typer.testing import CliRunner
 
+from hubfleet.cli.disk_forecast import print_round_forecast
 from hubfleet.cli.init import init_fleet
 from hubfleet.cli.roster_warnings import iterate_warnings
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.genesis import UNUSED_MARKER
 from hubfleet.ledger.record import EncodedRecord
-from hubfleet.ledger.roster import Member, Roster, Settings
+from hubfleet.ledger.roster import Member, Precision, Roster, Settings
+from hubfleet.model.header import extract_header
+from hubfleet.model.layout import Layout
 from hubfleet.provisioning.fleet import STAGING_NAME, build_roster, create_fleet
 from hubfleet.provisioning.inventory import InventoryRow
 from hubfleet.provisioning.link_bound import compute_link_bound, find_slow_sites
@@ -166,22 +170,67 @@ def build_site_roster(rates, **settings):
     return build_roster(rows, Settings(**settings))
 
 
+def create_layout(*value_counts):
+    tensors = {f"weight{index}": np.zeros(count, np.float32) for index, count in enumerate(value_counts)}
+    return Layout(extract_header(safetensors.numpy.save(tensors)))
+
+
+def read_forecast(capsys, roster, layout):
+    """Return the seconds, the WAN GB and the written GB of each precision, and whether compact is recommended."""
+    print_round_forecast(roster, layout)
+    output = capsys.readouterr().out.replace(",", "")
+    rows = re.findall(r"^(\w+) +([\d.]+) s +([\d.]+) GB +([\d.]+) GB$", output, re.MULTILINE)
+    return {name: tuple(map(float, values)) for name, *values in rows}, "compact is recommended" in output
+
+
+def test_forecast_matches_the_main_benchmark(capsys):
+    roster = build_site_roster([(10, 30), (15, 100), *[(500, 500)] * 4])
+
+    rows, is_recommended = read_forecast(capsys, roster, create_layout(20 * 10**6))
+
+    assert rows["exact"] == pytest.approx((92, 1500, 100), rel=0.15)
+    assert rows["compact"] == pytest.approx((11, 125, 30), rel=0.15)
+    assert is_recommended
+
+
+@pytest.mark.parametrize(
+    ("rate", "value_counts", "precision"),
+    [
+        (1000, [20 * 10**6], Precision.EXACT),
+        (1, [4096] * 500, Precision.EXACT),
+        (10, [20 * 10**6], Precision.COMPACT),
+    ],
+    ids=["fast links", "no tensor to round", "compact already"],
+)
+def test_compact_is_recommended_only_where_it_helps(capsys, rate, value_counts, precision):
+    roster = build_site_roster([(rate, rate)] * 3, precision=precision)
+
+    assert not read_forecast(capsys, roster, create_layout(*value_counts))[1]
+
+
+@pytest.mark.parametrize("precision", list(Precision))
+def test_site_that_is_too_slow_for_exact_rounds_is_fast_enough_for_compact_ones(precision):
+    roster = build_site_roster([(2, 30), (100, 100), (100, 100)], precision=precision)
+
+    warnings = list(iterate_warnings(roster, create_layout(20 * 10**6)))
+
+    assert any("s0 is too slow for the round" in item for item in warnings) == (precision is Precision.EXACT)
+
+
 def test_link_bound_takes_the_larger_term_of_each_direction():
-    model_size = 10**6  # 8 Mbit
-    assert compute_link_bound(build_site_roster([(1, 2), (80, 80), (80, 80)]), model_size) == pytest.approx(
-        8 + 4
-    )
+    sizes = 10**6, 10**6  # 8 Mbit
+    assert compute_link_bound(build_site_roster([(1, 2), (80, 80), (80, 80)]), *sizes) == pytest.approx(8 + 4)
     hub_limited = build_site_roster([(8, 8)] * 9 + [(8, 16)], hub_count=1)
-    assert compute_link_bound(hub_limited, model_size) == pytest.approx(10 * 8 / 16 + 1)
+    assert compute_link_bound(hub_limited, *sizes) == pytest.approx(10 * 8 / 16 + 1)
     uplink_limited = build_site_roster([(1, 800)] * 4)
-    assert compute_link_bound(uplink_limited, model_size) == pytest.approx(8 + 3 * 8 / 4)
+    assert compute_link_bound(uplink_limited, *sizes) == pytest.approx(8 + 3 * 8 / 4)
 
 
 def test_slow_sites_are_classified():
     roster = build_site_roster([(10, 30), (3, 30), (100, 10), (4, 4)])
     assert [
         (slow.site, slow.is_too_slow_for_round, slow.is_too_slow_for_catch_up)
-        for slow in find_slow_sites(roster, 80 * 10**6)
+        for slow in find_slow_sites(roster, *[80 * 10**6] * 3)
     ] == [("s3", True, True), ("s1", True, False), ("s2", False, True)]
 
 
@@ -207,7 +256,8 @@ def test_init_command_applies_options_and_reports_slow_sites(tmp_path, monkeypat
         "--collect-timeout 30 --hub-count 1 --max-staleness 5 --heartbeat-interval 0.2",
         catch_exceptions=False,
     )
-    assert "Link bound: 160.01 s per round" in result.output
+    assert "Link bound: 160.00 s per round" in result.output
+    assert "--precision compact is recommended" in result.output
     assert "site slow is too slow for the round" in result.output
     assert "site slow is too slow to catch up" in result.output
     assert "--collect-timeout 30 exceeds --round-period 0.5" in result.output
@@ -225,7 +275,7 @@ def test_heartbeat_that_endangers_the_catch_up_gets_a_warning(heartbeat_interval
         for rate in (30, 100, 500)
     ]
     roster = build_roster(rows, Settings(heartbeat_interval=heartbeat_interval))
-    warnings = [item for item in iterate_warnings(roster, 80 * 10**6) if "(P4)" in item]
+    warnings = [item for item in iterate_warnings(roster, create_layout(20 * 10**6)) if "(P4)" in item]
     assert len(warnings) == bool(late_site_count)
     assert all(f"{late_site_count} of 3 sites may not catch up" in item for item in warnings)
 
@@ -238,7 +288,7 @@ def test_warnings_name_the_limits_of_the_promises(uplink_mbit, round_period, exp
     members = tuple(
         Member(index, f"p{index}", "yard", f"p{index}:1", uplink_mbit, 10.0) for index in range(3)
     )
-    warnings = list(iterate_warnings(Roster(members, Settings(round_period)), 1000))
+    warnings = list(iterate_warnings(Roster(members, Settings(round_period)), create_layout(250)))
     assert [expected in warning for warning in warnings] == ([True] if expected else [])
 
 

@@ -1,14 +1,40 @@
-"""What `init` and `status` say about the growth of the archive."""
+"""What `init`, `members` and `status` say about the cost of the rounds and the growth of the archive."""
 
 from hubfleet.archive.placement import ReplicaPlacement
 from hubfleet.archive.space import BLOCK_OVERHEAD_BYTES, count_rounds_until_full
 from hubfleet.archive.symbol_quota import compute_symbol_share
-from hubfleet.ledger.roster import Roster
+from hubfleet.cli.common import print_table
+from hubfleet.ledger.roster import Precision, Roster
+from hubfleet.model.layout import Layout
+from hubfleet.provisioning.link_bound import compute_link_bound, estimate_round_sizes
 from hubfleet.storage.disk import UNKNOWN_FREE_BYTES
 from hubfleet.views import StatusView
 
 RECORD_BYTES_PER_UPDATE = 26
 TIME_UNITS = (("years", 365 * 86400), ("days", 86400), ("hours", 3600), ("minutes", 60))
+# Fitted to the main benchmark. See journal/round-forecast.md.
+WAN_OVERHEAD = 1.08
+PROCESSING_SECONDS_PER_BYTE = 4e-8
+WRITTEN_BATCH_COUNT = 2.5
+MIN_SAVED_SECONDS = 10.0
+
+
+def print_round_forecast(roster: Roster, layout: Layout) -> None:
+    """Print both precisions, for a site without a hub and without training time."""
+    rows, seconds = [("PRECISION", "ROUND", "WAN_PER_SITE_AND_MONTH", "WRITTEN_PER_BOX_AND_DAY")], {}
+    for precision in Precision:
+        batch_size, change_size = estimate_round_sizes(layout, precision is Precision.COMPACT)
+        link_seconds = WAN_OVERHEAD * compute_link_bound(roster, batch_size, change_size)
+        seconds[precision] = link_seconds + PROCESSING_SECONDS_PER_BYTE * layout.vector_size
+        rounds_per_day = 86400 / max(roster.settings.round_period, seconds[precision])
+        wan = 30 * rounds_per_day * WAN_OVERHEAD * (batch_size + change_size)
+        stored_size = change_size if precision is Precision.COMPACT else layout.model_size
+        written = rounds_per_day * (WRITTEN_BATCH_COUNT * batch_size + stored_size + layout.model_size)
+        rows.append((precision, f"{seconds[precision]:.1f} s", _format_bytes(wan), _format_bytes(written)))
+    print_table(rows)
+    saved_seconds = seconds[Precision.EXACT] - seconds[Precision.COMPACT]
+    if saved_seconds >= MIN_SAVED_SECONDS and not roster.settings.is_compact:
+        print(f"--precision compact is recommended: on these links it saves {saved_seconds:.0f} s per round.")
 
 
 def describe_archive_growth(roster: Roster, model_size: int, vector_size: int, free_bytes: int) -> str:

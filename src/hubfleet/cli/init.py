@@ -16,7 +16,7 @@ from hubfleet.cli.common import (
     UpdateLimitsOption,
     escape_text,
 )
-from hubfleet.cli.disk_forecast import describe_archive_growth
+from hubfleet.cli.disk_forecast import describe_archive_growth, print_round_forecast
 from hubfleet.cli.roster_warnings import iterate_warnings
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.roster import Settings
@@ -26,7 +26,7 @@ from hubfleet.model.layout import Layout
 from hubfleet.provisioning.files import sync_file_system
 from hubfleet.provisioning.fleet import build_roster, create_fleet
 from hubfleet.provisioning.inventory import read_inventory
-from hubfleet.provisioning.link_bound import compute_link_bound
+from hubfleet.provisioning.link_bound import compute_link_bound, estimate_round_sizes
 from hubfleet.runtime.text import format_list
 from hubfleet.storage.local_disk import measure_free_bytes
 
@@ -98,12 +98,13 @@ def init_fleet(
             "`hubfleet tensors`, run `init` again with --statistics."
         )
     layout, free_bytes = Layout(extract_header(model_data)), measure_free_bytes(output_directory)
+    seconds = compute_link_bound(roster, *estimate_round_sizes(layout, settings.is_compact))
     typer.echo(
-        f"Link bound: {compute_link_bound(roster, max(layout.model_size, layout.vector_size)):.2f} s per round "
-        f"({len(model_data) / 1e6:.1f} MB model, {roster.hub_count} hubs)."
+        f"Link bound: {seconds:.2f} s per round ({len(model_data) / 1e6:.1f} MB model, {roster.hub_count} hubs)."
     )
+    print_round_forecast(roster, layout)
     typer.echo(describe_archive_growth(roster, layout.model_size, layout.vector_size, free_bytes))
-    for warning in iterate_warnings(roster, layout.model_size, layout.vector_size):
+    for warning in iterate_warnings(roster, layout):
         typer.echo(f"Warning: {warning}.")
     typer.echo(f"Copy {output_directory / 'peers'}/NAME to each box and start it with `hubfleet run`.")
     typer.echo(f"Keep {output_directory / 'admin'} private and backed up. No peer needs it.")

@@ -30,8 +30,10 @@ from hubfleet.cli.common import (
     print_table,
     select_given_options,
 )
+from hubfleet.cli.disk_forecast import print_round_forecast
 from hubfleet.cli.roster_operation import RosterOperation
 from hubfleet.errors import ConfigurationError
+from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Settings
 from hubfleet.provisioning.inventory import read_inventory
 from hubfleet.provisioning.validation import RATE_COLUMNS, InventoryRow
@@ -91,7 +93,8 @@ def list_members(
     peer_directory: PeerDirectoryOption, site: SiteOption = None, as_json: JsonOption = False
 ) -> None:
     """List the members, and whether each answered the latest round's liveness check."""
-    view = AdminClient.from_peer_directory(peer_directory).get_members()
+    client = AdminClient.from_peer_directory(peer_directory)
+    view = client.get_members()
     members = [member for member in view.members if site in (None, member.site)]
     if not members:
         raise ConfigurationError(f"no site is named {site!r}")
@@ -126,6 +129,8 @@ def list_members(
     print(
         "Settings:", ", ".join(f"{name} {'default' if value is None else value}" for name, value in settings)
     )
+    ledger = Ledger.from_genesis(genesis := client.get_genesis())
+    print_round_forecast(ledger.roster, ledger.find_model_format(genesis).create_layout())
 
 
 @group.command("add", short_help="Enrol peers, and write their directories.")

@@ -54,7 +54,7 @@ def set_model(
     layout, sha256 = model_format.create_layout(), hashlib.sha256(model).digest()
     replacement = Replacement(sha256, len(model), model_format, source_round)
     round_number = commit_change(client, admin, ledger, timeout=timeout, model=model, replacement=replacement)
-    for warning in iterate_warnings(ledger.roster, layout.model_size, layout.vector_size):
+    for warning in iterate_warnings(ledger.roster, layout):
         if model_format != current:
             print_warning(warning)
     if as_json:

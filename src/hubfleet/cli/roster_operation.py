@@ -102,8 +102,8 @@ class RosterOperation:
             "updated": updated,
         }
         layout = self.ledger.find_model_format(self.admin.read_genesis()).create_layout()
-        known_warnings = set(iterate_warnings(roster, layout.model_size, layout.vector_size))
-        for warning in iterate_warnings(edit.build_roster(), layout.model_size, layout.vector_size):
+        known_warnings = set(iterate_warnings(roster, layout))
+        for warning in iterate_warnings(edit.build_roster(), layout):
             if warning not in known_warnings and (edit.added or updated or edit.get_changed_settings()):
                 print_warning(warning)
         if self.as_json:

@@ -4,10 +4,12 @@ import ipaddress
 from collections.abc import Iterator
 
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS, DEFAULT_LINK_MBIT, Roster
+from hubfleet.model.layout import Layout
 from hubfleet.provisioning.link_bound import (
     compute_catch_up_delay,
     compute_link_bound,
     count_late_sites,
+    estimate_round_sizes,
     find_slow_sites,
 )
 from hubfleet.provisioning.validation import CATCH_UP_SECONDS
@@ -16,8 +18,9 @@ from hubfleet.transport.address import parse_address
 MIN_LINK_MBIT = 0.128  # The smallest window of the flow control takes one second at this rate.
 
 
-def iterate_warnings(roster: Roster, model_size: int, vector_size: int = 0) -> Iterator[str]:
-    settings = roster.settings
+def iterate_warnings(roster: Roster, layout: Layout) -> Iterator[str]:
+    settings, model_size = roster.settings, layout.model_size
+    sizes = estimate_round_sizes(layout, settings.is_compact)
     unrated_sites = {
         member.site for member in roster.members if None in (member.uplink_mbit, member.downlink_mbit)
     }
@@ -32,7 +35,7 @@ def iterate_warnings(roster: Roster, model_size: int, vector_size: int = 0) -> I
     local_names = [member.name for member in roster.members if _is_loopback(member.address)]
     if 0 < len(local_names) < len(roster.members):
         yield f"other machines cannot dial the loopback address of {local_names[0]}"
-    if 0 < settings.round_period < compute_link_bound(roster, max(model_size, vector_size)):
+    if 0 < settings.round_period < compute_link_bound(roster, *sizes):
         yield f"the link bound exceeds --round-period {settings.round_period:g}"
     if 0 < settings.round_period < settings.collect_timeout:
         yield (
@@ -50,7 +53,7 @@ def iterate_warnings(roster: Roster, model_size: int, vector_size: int = 0) -> I
             f"{compute_catch_up_delay(settings):g} s to the download of a model, so {late_site_count} of "
             f"{len(roster.by_site)} sites may not catch up within {CATCH_UP_SECONDS:g} s (P4)"
         )
-    for slow in find_slow_sites(roster, model_size, vector_size):
+    for slow in find_slow_sites(roster, model_size, *sizes):
         if slow.is_too_slow_for_round:
             yield (
                 f"site {slow.site} is too slow for the round: {slow.upload_seconds:.1f} s to upload an "
