@@ -408,6 +408,8 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Round speed on one machine](round-speed.md)
 - [Simulating 4,000 and 10,000 peers](simulated-scale.md)
 - [The main benchmark](main-benchmark.md)
+- [The forecast of `init` and `members`](round-forecast.md)
+- [Checking the compact precision](compact-checks.md)
 - [The synthetic task](synthetic-task.md)
 - [What the adapters and the API add to an update](update-costs.md)
 - [What the fixes after 0.3.0 cost](cost-of-fixes.md)
