@@ -1,6 +1,7 @@
 """Applies and undoes faults, and records the conditions that result. Faults may overlap."""
 
 import random
+import threading
 import time
 from collections import Counter
 from collections.abc import Iterator
@@ -57,6 +58,32 @@ class Actions:
             self._blocked -= Counter(pairs)
             state.record_condition(blocked=frozenset(self._blocked))
             state.fleet.network.block_pairs(self._blocked)
+
+    @contextmanager
+    def throttle_sites(self, sites: set[str], factor: float) -> Iterator[None]:
+        """Like starve_peers, this records no condition, so every promise still applies."""
+        for site in sites:
+            self._state.fleet.network.scale_link(site, factor)
+        yield
+        for site in sites:
+            self._state.fleet.network.scale_link(site, 1.0)
+
+    @contextmanager
+    def starve_peers(self, names: list[str], running_share: float, period: float) -> Iterator[None]:
+        """Let each of names run for running_share of every period seconds."""
+        stopped = threading.Event()
+
+        def stall_repeatedly(name: str) -> None:
+            while not stopped.wait(running_share * period):
+                self._state.fleet.stall(name, (1 - running_share) * period)
+
+        threads = [self._state.start_thread(stall_repeatedly, name) for name in names]
+        try:
+            yield
+        finally:
+            stopped.set()
+            for thread in threads:
+                thread.join()
 
     def back_up_stores(self, names: list[str]) -> None:
         with self.pause_peers(names):

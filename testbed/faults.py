@@ -188,6 +188,11 @@ class FaultRunner:
                 return self._actions.block_pairs(pairs)
             case "pause":
                 return self._actions.pause_peers(names)
+            case "starve":
+                return self._actions.starve_peers(names, fault.factor, fault.flap_interval or 1.0)
+            case "throttle":
+                sites = {self._state.fleet.site_by_peer[name] for name in names}
+                return self._actions.throttle_sites(sites, fault.factor)
             case "kill":
                 return self._actions.kill_peers(names)
         return self._actions.damage_stores(fault, names, rng)

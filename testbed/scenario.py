@@ -19,7 +19,7 @@ from testbed.workload import DEFAULT_PROFILE, Profile
 Positive: TypeAlias = Annotated[float, msgspec.Meta(gt=0)]
 Seconds: TypeAlias = Annotated[float, msgspec.Meta(ge=0)]
 Count: TypeAlias = Annotated[int, msgspec.Meta(ge=1)]
-Action: TypeAlias = Literal["kill", "pause", "wipe", "restore", "bit_flip", "partition"]
+Action: TypeAlias = Literal["kill", "pause", "wipe", "restore", "bit_flip", "partition", "starve", "throttle"]
 Target: TypeAlias = Literal[
     "busiest_hub",
     "hub",
@@ -113,6 +113,7 @@ class Fault(_Table, frozen=True):
     duration_round_count: Annotated[int, msgspec.Meta(ge=0)] = 0
     shape: PartitionShape = "sides"
     flap_interval: Positive | None = None
+    factor: Annotated[float, msgspec.Meta(gt=0, lt=1)] = 0.25
     file_pattern: str = "state"
 
     def __post_init__(self) -> None:

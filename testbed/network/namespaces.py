@@ -95,7 +95,8 @@ class NamespaceNetwork:
         placement: Placement | None = None,
     ) -> None:
         placement = placement or Placement({site.name: [""] for site in sites}, {}, "")
-        self._mtu = mtu
+        self._mtu, self._queue_seconds = mtu, queue_seconds
+        self._sites = {site.name: site for site in sites}
         self._byte_scale = _compute_payload_share(ETHERNET_MTU) / _compute_payload_share(mtu)
         self._parts = build_parts(placement.hosts_by_site)
         self._local_parts = {part.site: part for part in self._parts if part.host == placement.local_host}
@@ -232,6 +233,15 @@ class NamespaceNetwork:
             elements = (f"{self._local_parts[a].address} . {self._local_parts[b].address}" for a, b in pairs)
             lines.append(f"add element bridge faults blocked {{ {', '.join(elements)} }}")
         self._switch.run_script("nft", lines)  # One transaction: no packet passes between the two lines.
+
+    def scale_link(self, site: str, factor: float) -> None:
+        rates = {"wan": self._sites[site].uplink_mbit, "lan": self._sites[site].downlink_mbit}
+        lines = [
+            self._format_shaper(key, factor * rate, self._queue_seconds)
+            for key, rate in rates.items()
+            if rate
+        ]
+        self._modems[site].run_script("tc", [line.replace("qdisc add", "qdisc change") for line in lines])
 
     def read_byte_count(self, site: str) -> ByteCount | None:
         """Return None if another machine has the modem of site."""

@@ -40,6 +40,9 @@ class NetworkProvider(Protocol):
     def block_pairs(self, pairs: Collection[SitePair]) -> None:
         """Drop the packets of exactly these pairs from now on. API addresses stay reachable."""
 
+    def scale_link(self, site: str, factor: float) -> None:
+        """Set both rates of the link of site to factor times their configured values."""
+
     def read_byte_count(self, site: str) -> ByteCount | None:
         """Return the bytes that have crossed the link of site, or None if they are not counted."""
 
