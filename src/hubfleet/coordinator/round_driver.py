@@ -148,7 +148,10 @@ class RoundDriver:
             return None
         # A new attempt needs a few cycles before its top rank means anything.
         rank = max(len(successors), election.attempt > 0) + list(election.hubs).index(own_id)
-        return rank + SLOW_SITE_RANK_OFFSET * (is_faulty or own_id not in self._context.roster.well_connected)
+        is_interior = self._components.elevator.is_interior(election)  # It may not have the result yet.
+        return rank + SLOW_SITE_RANK_OFFSET * (
+            is_faulty or is_interior or own_id not in self._context.roster.well_connected
+        )
 
     async def _run_ballots(self, rank: int) -> None:
         components, context = self._components, self._context

@@ -64,6 +64,10 @@ class Cache(Message, frozen=True):
     corrections: tuple[Descriptor, ...] = ()
     """Of peers that are not in entries, and that a neighbour lists with an outdated status."""
 
+    def has_same_result(self, other: "Cache | None") -> bool:
+        fields = attrgetter("attempt", "entries", "frequencies", "corrections")
+        return other is not None and fields(self) == fields(other)
+
 
 def _interleave_sites(ranked: Iterable[int], roster: Roster, chosen: Sequence[int]) -> list[int]:
     """Return chosen, then the first peer of each site in the order of ranked, then the second, and so on."""
@@ -103,12 +107,14 @@ class Election:
     def is_filtered(self) -> bool:
         return self.attempt < FILTERED_ATTEMPT_COUNT
 
+    @property
+    def own_descriptor(self) -> Descriptor:
+        return self._descriptors[self._peer_id]
+
     def refresh(self) -> None:
         """Increase this peer's counter and age the other descriptors. The next cycle requests a broadcast."""
         self._refresh_count += 1
-        self._replace_own_descriptor(
-            self._descriptors[self._peer_id], self._descriptors[self._peer_id].status
-        )
+        self._replace_own_descriptor(self.own_descriptor, self.own_descriptor.status)
 
     def run_cycle(self, caches: Iterable[Cache], status: Status) -> bool:
         """Choose the entries from the neighbours' latest caches. Return whether the cache must be broadcast."""

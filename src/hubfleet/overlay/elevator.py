@@ -16,6 +16,7 @@ from hubfleet.transport.channel import Channel
 
 FIRST_CYCLE_DELAY = 0.004
 CYCLE_DELAY_GROWTH = 1.5  # Bounds the messages of an election that does not converge.
+INTERIOR_CYCLE_HEARTBEATS = 0.05  # The gateways finish several cycles meanwhile.
 REFRESH_HEARTBEATS = 10
 SLOW_ROUND_COUNT = 10
 OVERLOADED_ROUND_COUNT = 100
@@ -187,6 +188,8 @@ class Elevator:
     def _schedule_cycle(self, election: Election) -> None:
         self._stale_rounds.add(election.round)
         delay = FIRST_CYCLE_DELAY * CYCLE_DELAY_GROWTH ** min(election.cycle_count, 30)
+        if self._is_passive(election):
+            delay = max(delay, INTERIOR_CYCLE_HEARTBEATS * self._context.heartbeat_interval)
         self._cycle_timer.schedule(min(delay, self._context.heartbeat_interval / 4))
 
     def _run_stale_cycles(self) -> None:
@@ -197,5 +200,23 @@ class Elevator:
     def _run_cycle(self, election: Election) -> None:
         caches = [item[election.round] for item in self._caches.values() if election.round in item]
         if election.run_cycle(caches, self._get_status()):
-            self._links.broadcast(election.build_cache())
+            cache = election.build_cache()
+            if self._is_passive(election):
+                for channel, known in self._caches.items():
+                    if caches and not cache.has_same_result(known.get(election.round)):
+                        channel.send(cache)
+            else:
+                self._links.broadcast(cache)
             self.changed.notify()
+
+    def _is_passive(self, election: Election) -> bool:
+        """Return whether this peer has no status to announce, and only passes on a result that is not needed yet."""
+        return (
+            election.round > self._context.ledger.round + 1
+            and self.is_interior(election)
+            and election.own_descriptor.counter == 1
+        )
+
+    def is_interior(self, election: Election) -> bool:
+        """Return whether the gateways decide election for this peer."""
+        return election.own_descriptor.status == Status.INTERIOR and len(election.roster.by_site) > 1
