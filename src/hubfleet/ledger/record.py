@@ -3,7 +3,8 @@
 import hashlib
 import math
 import re
-from collections.abc import Iterator, Mapping
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import accumulate
@@ -53,6 +54,14 @@ def parse_update_key(update_id: str) -> UpdateKey | None:
     """Return the key in update_id, or None if it is not an update id."""
     match = _UPDATE_ID_PATTERN.fullmatch(update_id)
     return (int(match[1]), int(match[2])) if match else None
+
+
+def index_keys(updates: Iterable[Update]) -> dict[int, int]:
+    """Return the bitmap of the owners of updates for each base round."""
+    owners: defaultdict[int, list[int]] = defaultdict(list)
+    for update in updates:
+        owners[update.base_round].append(update.peer)
+    return {base_round: make_bitmap(peer_ids) for base_round, peer_ids in owners.items()}
 
 
 class Adjustment(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -237,13 +246,12 @@ class EncodedRecord:
         """The included updates."""
         return [update for batch in self.body.batches for update in batch.iterate_updates()]
 
-    @cached_property
-    def outcomes(self) -> dict[UpdateKey, tuple[Update, str | None]]:
-        """For each key that this record settles, its update and the reason if it was rejected."""
-        outcomes: dict[UpdateKey, tuple[Update, str | None]] = {
-            item.key: (item, None) for item in self.updates
-        }
-        return outcomes | {item.update.key: (item.update, item.reason) for item in self.body.rejections}
+    def get_outcome(self, key: UpdateKey) -> tuple[Update, str | None]:
+        """Return the update of a key that this record settles, and the reason if it was rejected."""
+        included = ((item, None) for item in self.updates if item.peer == key[0] and item.key == key)
+        rejected = ((item.update, item.reason) for item in self.body.rejections if item.update.key == key)
+        (outcome,) = *included, *rejected
+        return outcome
 
     @cached_property
     def adjustments(self) -> dict[UpdateKey, Adjustment]:

@@ -1,13 +1,13 @@
 """The keys that can no longer be included: one bitmap per base round of the staleness window, and lists below it."""
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 from functools import cached_property
 from typing import Self
 
 import msgspec
 
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, list_bits
-from hubfleet.ledger.record import Update, UpdateKey
+from hubfleet.ledger.record import Update, UpdateKey, index_keys
 from hubfleet.ledger.settled_lists import SettledLists, add_keys, is_open_below_window, list_base_rounds
 from hubfleet.runtime.buffers import compute_message_digest
 
@@ -62,20 +62,22 @@ class SettledKeys(msgspec.Struct, frozen=True, dict=True):
         return [item for item in candidates if item > base_round and self.is_known_settled((peer, item))]
 
     def add(
-        self, updates: Iterable[Update], round_number: int, max_staleness: int, replacement_round: int = 0
+        self, updates: Sequence[Update], round_number: int, max_staleness: int, replacement_round: int = 0
     ) -> Self:
         """Return the set after round_number settles updates. Raises ValueError if a key is not open.
 
         max_staleness and replacement_round are those of the round after round_number.
         """
-        added: dict[int, int] = {}
-        for update in updates:
-            base_round, bit = update.base_round, 1 << update.peer
+        added = index_keys(updates)
+        if sum(map(int.bit_count, added.values())) < len(updates):
+            raise ValueError(f"a key is already settled by another update of round {round_number}")
+        for base_round, owners in added.items():
             if base_round >= round_number:
-                raise ValueError(f"update {update.id} is too new for round {round_number}")
-            if added.get(base_round, 0) & bit or not self.is_open(update.key):
-                raise ValueError(f"the key of update {update.id} is already settled or closed")
-            added[base_round] = added.get(base_round, 0) | bit
+                raise ValueError(f"base round {base_round} is too new for round {round_number}")
+            if base_round >= max(self.oldest_base_round, self.replacement_round):
+                owners &= decode_bitmap(self.bitmaps.get(base_round, b""))  # The other keys are open.
+            if closed := [peer for peer in list_bits(owners) if not self.is_open((peer, base_round))]:
+                raise ValueError(f"the key {closed[0], base_round} is already settled or closed")
         bitmaps = self.bitmaps | {
             base_round: encode_bitmap(bitmap | decode_bitmap(self.bitmaps.get(base_round, b"")))
             for base_round, bitmap in added.items()

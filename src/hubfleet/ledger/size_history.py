@@ -54,9 +54,9 @@ def encode_counts(counts: Table) -> tuple[int, ...]:
 @functools.cache
 def _compute_mantissas() -> Table:
     """Return 2^(index / _CODES_PER_OCTAVE) for one octave. Unlike pow and log2, decimal is the same on every peer."""
-    context = decimal.Context(prec=30)
-    exponents = (context.divide(index, _CODES_PER_OCTAVE) for index in range(_CODES_PER_OCTAVE))
-    return np.array([float(context.power(2, exponent)) for exponent in exponents])
+    context = decimal.Context(prec=40)
+    ratio = context.power(2, context.divide(1, _CODES_PER_OCTAVE))
+    return np.array([float(context.power(ratio, index)) for index in range(_CODES_PER_OCTAVE)])
 
 
 def encode_table(table: Table) -> bytes:

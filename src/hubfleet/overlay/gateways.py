@@ -4,13 +4,16 @@ Control traffic is per link, so a site's share of it would otherwise grow with i
 authority: any peer that hears no quorum dials other sites too. See journal/control-traffic.md.
 """
 
-from collections.abc import Iterable
+from collections.abc import Sequence
+from itertools import chain, islice
 
 from hubfleet.ledger.bitmap import has_bit
 
 GATEWAY_COUNT = 6
 
 
-def select_gateways(site_peer_ids: Iterable[int], live_peers: int) -> list[int]:
-    """Return the first GATEWAY_COUNT peers of a site. Peers that missed the liveness check present come last."""
-    return sorted(site_peer_ids, key=lambda peer_id: not has_bit(live_peers, peer_id))[:GATEWAY_COUNT]
+def select_gateways(site_peer_ids: Sequence[int], live_peers: int) -> list[int]:
+    """Return the first GATEWAY_COUNT peers of a site. Peers that missed the liveness check come last."""
+    live = (peer_id for peer_id in site_peer_ids if has_bit(live_peers, peer_id))
+    absent = (peer_id for peer_id in site_peer_ids if not has_bit(live_peers, peer_id))
+    return list(islice(chain(live, absent), GATEWAY_COUNT))

@@ -13,8 +13,8 @@ from typing import TypeAlias
 from hubfleet.archive.history import History
 from hubfleet.context import PeerContext
 from hubfleet.errors import PrunedError, UnavailableError
-from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, has_bit, make_bitmap
-from hubfleet.ledger.record import EncodedRecord, RoundNumber, UpdateKey
+from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, has_bit
+from hubfleet.ledger.record import EncodedRecord, RoundNumber, UpdateKey, index_keys
 from hubfleet.ledger.replacement import REPLACED_REASON
 from hubfleet.ledger.round_ranges import contains_round, list_abandoned_ranges
 from hubfleet.ledger.settled_lists import LIST_LENGTH, is_open_below_window
@@ -40,10 +40,8 @@ class GetKeyIndex(Message, frozen=True):
 
 
 def build_key_index(record: EncodedRecord) -> KeyIndex:
-    peer_ids: dict[int, list[int]] = {}
-    for peer_id, base_round in record.outcomes:
-        peer_ids.setdefault(base_round, []).append(peer_id)
-    return {base_round: encode_bitmap(make_bitmap(items)) for base_round, items in peer_ids.items()}
+    bitmaps = index_keys([*record.updates, *(item.update for item in record.body.rejections)])
+    return {base_round: encode_bitmap(bitmap) for base_round, bitmap in bitmaps.items()}
 
 
 class UpdateOutcomes:
@@ -97,7 +95,7 @@ class UpdateOutcomes:
                 if index is None:
                     is_complete = False
                 elif has_bit(decode_bitmap(index.get(base_round, b"")), peer_id):
-                    update, reason = (await self._history.fetch_record(round_number)).record.outcomes[key]
+                    update, reason = (await self._history.fetch_record(round_number)).record.get_outcome(key)
                     if reason := reason if update.id == update_id else "superseded":
                         return UpdateView(ledger.round, "rejected", reason=reason)
                     return UpdateView(ledger.round, "committed", round=round_number)

@@ -102,7 +102,8 @@ class RoundLog:
         self._round, self._change_time, self._is_commit_seen = ledger.round, get_time(), is_seen
         self._add_record(ledger.record, interval_seconds)
         self.rejected_peers |= make_bitmap(item.update.peer for item in ledger.record.body.rejections)
-        self.rejected_peers &= ~make_bitmap(update.peer for update in ledger.record.updates)
+        if self.rejected_peers:
+            self.rejected_peers &= ~make_bitmap(update.peer for update in ledger.record.updates)
 
     def _add_record(self, record: EncodedRecord, interval_seconds: float | None) -> None:
         self._summaries[record.round] = summarize_record(record, interval_seconds)
