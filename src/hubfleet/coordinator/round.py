@@ -49,7 +49,13 @@ from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, has_bit, make_b
 from hubfleet.ledger.record import LOST_REASON, EncodedRecord, Rejection, Update, UpdateKey
 from hubfleet.ledger.size_history import SizeHistory
 from hubfleet.membership.pending_change import PendingRosterChange, ProposeChange
-from hubfleet.overlay.plan import PHASE_ONE_HEARTBEATS, CandidateDelta, CandidateProgress, CandidateResult
+from hubfleet.overlay.plan import (
+    PHASE_ONE_HEARTBEATS,
+    CandidateDelta,
+    CandidateProgress,
+    CandidateResult,
+    is_large_plan,
+)
 from hubfleet.transport.channel import RefusedError
 from hubfleet.transport.progress import Progress
 
@@ -359,7 +365,9 @@ class Round:
             self._start_dissemination(*self._candidate, now)
             return
         # The first plan releases the syncs of updates, which would delay the remaining promises.
+        # In a large fleet some promise is always late, so the rest of phase 1 overlaps with the uploads.
         is_early = now - self._start_time < PHASE_ONE_HEARTBEATS * self._settings.heartbeat_interval
+        is_early &= not is_large_plan(self.assignment.hubs)
         if is_early and not self._previous and not self.assignment.is_liveness_check_over(now):
             return
         # Rule S9: a round that cannot be archived would take the disk space that the commit of a prune needs.

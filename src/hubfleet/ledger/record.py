@@ -250,8 +250,7 @@ class EncodedRecord:
         """Return the update of a key that this record settles, and the reason if it was rejected."""
         included = ((item, None) for item in self.updates if item.peer == key[0] and item.key == key)
         rejected = ((item.update, item.reason) for item in self.body.rejections if item.update.key == key)
-        (outcome,) = *included, *rejected
-        return outcome
+        return [*included, *rejected][0]
 
     @cached_property
     def adjustments(self) -> dict[UpdateKey, Adjustment]:

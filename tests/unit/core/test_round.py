@@ -630,3 +630,9 @@ def test_proposal_rejects_a_lost_update_unless_it_was_submitted_again():
     script.report_candidate({RESULT: QUORUM})
     assert script.list_included_peers() == [*PEERS[:6]]
     assert script.record.body.rejections == (Rejection(create_update(6), "lost"),)
+
+
+@pytest.mark.parametrize(("min_hub_count", "phase"), [(3, Phase.COLLECT), (4, Phase.PREPARE)])
+def test_large_plan_starts_with_a_quorum_of_promises(min_hub_count, phase, monkeypatch):
+    monkeypatch.setattr("hubfleet.overlay.plan.MIN_LARGE_HUB_COUNT", min_hub_count)
+    assert RoundScript(live_peers=range(4)).phase == phase
