@@ -24,6 +24,17 @@ whole log at each change. So the record comes from the first neighbour that offe
 A command without an effect commits nothing. `python -m benchmarks.pins log`: 10,000 pins are 1.46 MB, with 0.97 s of CPU for the signatures and
 0.05 s for the replay. A pin in every round for a year would be 15 MB per rewrite, and would need an append-only log.
 
+Simulated, 80 MB, period 300 s, from the command to the last box, one run each:
+
+| fleet | moment of the command | seconds | WAN imports per site |
+| --- | --- | --- | --- |
+| 150 boxes | between two rounds | 26 | at most 1.01 |
+| 829 boxes in 300 sites, replicas at 10, 10, 15, 500 and 500 Mbit/s | between two rounds | 31 (median 12) | at most 1.02 |
+| 24 boxes, training | 60 s and 20 s before a round opens | 26, 25 | |
+| 24 boxes, training | 5 s after it opens, so the pin's round has all updates | 44 | |
+
+The slowest downlink needs 21 s. A run of 4,000 boxes had simulated 3 s after 6 minutes of CPU, and was stopped. It has the same 300 imports, and more hops on the LAN.
+
 ## Never an unapproved round
 
 - A fenced or unused store publishes nothing until it has caught up, and so has the pins.
@@ -40,6 +51,17 @@ the model's response, which costs a `Client` no further request.
 
 Staying in Prepare, as with a full archive, would publish no plan. But a box that is alone in its site needs the plan's hubs for its second copy, and a
 fenced box closes a round only under a plan. So the plan stays, site roots do not upload, and the coordinator refuses batches.
+
+### One archived copy
+
+| option | why not |
+| --- | --- |
+| An empty round's record names the round with its model | A prune or an expiry would have to read records to learn which models other rounds still need |
+| Hard links alone | Each round has other replicas, so a large fleet would share nothing |
+| **Hard links, and the replicas of the pause's round for all its rounds** | Chosen. The link count keeps the file while any round is kept, and no prune needs to know |
+
+Placement sees only a round number and the roster, so this covers the rounds of a pause, and no other empty round. A link is made only after the file is
+hashed again, or one damaged file would pass from round to round. Symbols encode the record too, so each round still has its own.
 
 ## Signing keys
 

@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from hubfleet.ledger.ledger import Ledger
-from hubfleet.ledger.roster import ALL_SITES, Settings
+from hubfleet.ledger.roster import ALL_SITES, Precision, Settings
 from hubfleet.peer.peer import Peer
 from simulator import FleetConfig, Simulation, store
 from simulator.config import Site, create_sites
@@ -134,6 +134,35 @@ def test_updates_outlast_a_pause_beyond_max_staleness(site_sizes):
         assert len(view.updates) == len(simulation.hosts)
         assert max(update.base_round for update in view.updates) < pause_round
         simulation.finish()
+
+
+@pytest.mark.parametrize("precision", list(Precision))
+def test_rounds_of_a_pause_share_one_archived_file_while_any_is_kept(precision):
+    settings = msgspec.structs.replace(FAST_CONFIG.settings, collect_timeout=6.0, precision=precision)
+    with Simulation(replace(FAST_CONFIG, settings=settings)) as simulation:
+        run_to_round(simulation, 2)
+        pause_round = commit_change(simulation, is_paused=True)
+        simulation.wait_for_round(pause_round + 12)
+        resume_round = commit_change(simulation, is_paused=False)
+        run_to_round(simulation, resume_round + 5)
+
+        def count_files(first_round):
+            """Return the numbers of archived names and of inodes."""
+            inodes = [
+                (host, inode)
+                for host in simulation.hosts
+                for path, inode in host.disk.files.get_files().items()
+                if path.startswith("archive/") and (key := store.parse_model_path(path))
+                if first_round <= key[0] <= resume_round
+            ]
+            return len(inodes), len(set(inodes))
+
+        assert count_files(pause_round) == (5 * (resume_round + 1 - pause_round), 5)
+        simulation.list_round_replicas(pause_round)[0].wipe_disk()
+        simulation.start_all()
+        simulation.wait_for_round(commit_change(simulation, pruned_round_count=resume_round - 3) + 1)
+        simulation.finish()
+        assert count_files(0)[0] == 20
 
 
 def test_retention_bounds_the_disks_and_a_wiped_box_catches_up():

@@ -126,7 +126,7 @@ class ReplicaPlacement:
 
     def _iterate_entry_ids(self, round_number: int) -> Iterator[list[int]]:
         """Hash round_number to an id, again while that id is removed. Each list ends with the id of its hash."""
-        key, first_ring = round_number, self._first_ring
+        key, first_ring = self._roster.get_sharing_round(round_number), self._first_ring
         while True:
             # The ids of the first roster are hashed as in store version 1, so that its copies stay where they are.
             entry_ids = [first_ring[mix_seed(0, key) % len(first_ring)]]

@@ -203,7 +203,7 @@ class _Draft:
         self._pins = roster.pins
         self._expiries = roster.expiries
         self._config = roster.config
-        self._is_paused = roster.is_paused
+        self._pause_rounds = roster.pause_rounds
         self._signing_keys = roster.signing_keys
 
     def apply(self, change: Change, round_number: int) -> None:
@@ -269,7 +269,8 @@ class _Draft:
                 raise ValueError(f"round {number} was pruned")
         self._pins = merge_pins(self._pins, change.pins)
         self._config = self._config if change.config is None else change.config
-        self._is_paused = self._is_paused if change.is_paused is None else change.is_paused
+        if change.is_paused not in (None, len(self._pause_rounds) % 2):
+            self._pause_rounds += (round_number,)
         self._signing_keys = self._signing_keys if change.signing_keys is None else change.signing_keys
 
     def _check_enrolled(self, peer_id: int) -> None:
@@ -291,7 +292,8 @@ class _Draft:
             pins=self._pins,
             expiries=self._expiries,
             config=self._config,
-            is_paused=self._is_paused,
+            is_paused=len(self._pause_rounds) % 2 == 1,
+            pause_rounds=self._pause_rounds,
             signing_keys=self._signing_keys,
             replacement_rounds=self._replacement_rounds,
         )

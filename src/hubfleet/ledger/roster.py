@@ -216,6 +216,16 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
 
     expiries: tuple[Expiry, ...] = ()
     """Those of earlier values of keep_rounds and keep_every, so that a new value revives no round."""
+    pause_rounds: tuple[int, ...] = ()
+    """The rounds whose records have changed is_paused."""
+
+    def get_sharing_round(self, round_number: int) -> int:
+        """Return the round of the pause during which round_number was decided, or else round_number.
+
+        Rounds with the same result have the same replicas, and share the file of their model.
+        """
+        index = bisect.bisect_left(self.pause_rounds, round_number)
+        return self.pause_rounds[index - 1] if index % 2 else round_number
 
     def find_pinned_round(self, site: str) -> int | None:
         return self.pins.get(site, self.pins.get(ALL_SITES))

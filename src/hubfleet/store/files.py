@@ -168,6 +168,17 @@ class StoreFiles:
                 self._disk.create(temporary_path)
             self._disk.write(temporary_path, 0, parts)
 
+    def write_model(self, key: ModelKey, model: Buffer, source_round: int | None) -> None:
+        """Like write, but make a hard link if source_round has an intact whole file of the same model."""
+        name = format_model_name(*key)
+        if source_round is not None:
+            for directory in (RECENT_DIRECTORY, ARCHIVE_DIRECTORY):
+                with suppress(OSError), stage_replacement(self._disk, f"{RECENT_DIRECTORY}/{name}") as path:
+                    self._disk.link(f"{directory}/{format_model_name(source_round, key[1])}", path)
+                    self.check_hash(source_round, key[1])
+                    return
+        self.write(name, [model])
+
     def write_probe(self) -> None:
         try:
             self._disk.create(PROBE_PATH)

@@ -378,6 +378,8 @@ class RoundStore:
         key = round_number, manifest.sha256
         if (model := await self._read_cache(manifest.sha256, needs_copy)) is not None:
             return model
+        if not self.has_model(*key) and (sharing_round := self._find_sharing_round(*key)) is not None:
+            key = sharing_round, manifest.sha256
         if key not in self.deltas.derived:
             return await self._run_check(key, lambda _: deltas.load_model(self.files, key, manifest))
         async with self._rebuild_lock:  # After a start, several readers need the held model at once.
@@ -535,15 +537,24 @@ class RoundStore:
                 (round_number, sha256), model, partial(self._index_recent_file, round_number, sha256)
             )
 
+    def _find_sharing_round(self, round_number: int, sha256: bytes) -> int | None:
+        """Return another round of the same pause whose model is this one, and is stored whole."""
+        get_sharing_round = self._context.roster.get_sharing_round
+        first_round = get_sharing_round(round_number)
+        for number in (first_round, round_number - 1, round_number + 1):
+            is_whole = self.has_model(number, sha256) and (number, sha256) not in self.deltas.derived
+            if number != round_number and is_whole and get_sharing_round(number) == first_round:
+                return number
+        return None
+
     async def _write_model(self, key: ModelKey, model: Buffer, add_to_index: Callable[[], None]) -> None:
         def update_index() -> None:
             self.deltas.derived.discard(key)
             add_to_index()
 
+        write_model = partial(self.files.write_model, key, model, self._find_sharing_round(*key))
         with self._index_failed_write(*key):
-            await self._write(
-                self._model_lock, partial(self.files.write, format_model_name(*key), [model]), update_index
-            )
+            await self._write(self._model_lock, write_model, update_index)
 
     async def save_delta(self, step: DeltaStep, data: Buffer, kinds: TensorKinds) -> None:
         """Store the verified chunks of step durably. Its model becomes derived, unless it is stored or damaged."""
