@@ -121,6 +121,11 @@ def list_files(fleet: Fleet, peers: Iterable[str], pattern: str) -> list[Path]:
     return [path for peer in peers for path in fleet.get_data_directory(peer).glob(pattern)]
 
 
+def list_model_files(fleet: Fleet, peers: Iterable[str], pattern: str) -> list[Path]:
+    """Return the whole models and the deltas that match `pattern`. Each name starts with ROUND-MODEL_HASH."""
+    return [path for path in list_files(fleet, peers, pattern) if path.suffix in (".safetensors", ".delta")]
+
+
 def list_update_ids(fleet: Fleet, peers: Iterable[str]) -> set[str]:
     return {path.name.split(".")[0] for path in list_files(fleet, peers, "updates/*")}
 

@@ -14,9 +14,7 @@ OLD_ROUND_COUNT = 15
 
 def list_holders(fleet: Fleet, number: int) -> list[str]:
     """Return the members that have a file of the round's model, also the stopped ones."""
-    return [
-        peer for peer in fleet.members if faults.list_files(fleet, [peer], f"*/{number:010}-*.safetensors")
-    ]
+    return [peer for peer in fleet.members if faults.list_model_files(fleet, [peer], f"*/{number:010}-*")]
 
 
 async def prune_rounds(fleet: Fleet, peer: str) -> None:

@@ -27,7 +27,7 @@ async def repeat_until_effective(fleet: Fleet, apply_fault: Callable[[], Awaitab
 
 
 def count_model_files(fleet: Fleet, number: int) -> int:
-    return len(faults.list_files(fleet, fleet.members, f"rounds/{number:010}-*.safetensors"))
+    return len(faults.list_model_files(fleet, fleet.members, f"rounds/{number:010}-*"))
 
 
 async def interrupt_dissemination(fleet: Fleet, apply_outage, hub_slice: slice) -> bool:

@@ -90,7 +90,7 @@ async def run_fork(fleet: Fleet) -> None:
         sorted(abandoned_ids & clients.rounds_by_id.keys()),
     )
     for peer in abandoned_peers:
-        paths = faults.list_files(fleet, [peer], f"abandoned/**/{first_round + 1:010}-*.safetensors")
+        paths = faults.list_model_files(fleet, [peer], f"abandoned/**/{first_round + 1:010}-*")
         fleet.record_value(f"{peer} keeps the abandoned round {first_round + 1}", True, bool(paths))
 
 

@@ -84,7 +84,7 @@ async def run_interrupted_removals(fleet: Fleet) -> None:
 async def remove_last_intact_holder(fleet: Fleet, number: int, holder: str) -> None:
     """Every other copy of the round is damaged. `holder` can leave only once it runs again."""
     await faults.kill_peers(fleet, [holder])
-    for path in faults.list_files(fleet, fleet.list_other_members([holder]), f"*/{number:010}-*.safetensors"):
+    for path in faults.list_model_files(fleet, fleet.list_other_members([holder]), f"*/{number:010}-*"):
         with path.open("r+b") as file:
             file.seek(1000)
             file.write(b"damaged")

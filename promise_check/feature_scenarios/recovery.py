@@ -42,7 +42,7 @@ async def recover_fleet(fleet: Fleet, lost: list[str], added: tuple[str, ...] = 
         "suspended peers without --yes", suspended_peers, fleet.list_reporting_peers("suspension_reason")
     )
     held_update_ids = sorted(faults.list_update_ids(fleet, survivors))
-    held_rounds = {int(path.name[:10]) for path in faults.list_files(fleet, survivors, "*/0*.safetensors")}
+    held_rounds = {int(path.name[:10]) for path in faults.list_model_files(fleet, survivors, "*/0*")}
     committed_round = fleet.clients.latest_round
     fleet.clients.lost_peers.update(lost)
     # A survivor that has lost its store accepts a delta without a hash only for a model that it has served again.
@@ -98,7 +98,7 @@ async def return_lost_peers(fleet: Fleet, lost: list[str]) -> None:
 def list_voted_models(fleet: Fleet, peer: str) -> list[Path]:
     """A peer stores a model before any record is proposed. Its vote then puts the SHA-256 into `data/state`."""
     state = (fleet.get_data_directory(peer) / "state").read_bytes()
-    paths = faults.list_files(fleet, [peer], f"*/{fleet.clients.latest_round + 1:010}-*.safetensors")
+    paths = faults.list_model_files(fleet, [peer], f"*/{fleet.clients.latest_round + 1:010}-*")
     hashes = {path.stem.split("-")[1]: path for path in paths}
     hashes.pop(fleet.clients.statuses[peer]["model_hash"], None)  # The state names the committed model too.
     return [path for model_hash, path in hashes.items() if bytes.fromhex(model_hash) in state]
@@ -129,7 +129,7 @@ async def run_kept_vote(fleet: Fleet) -> None:
     await fleet.wait_for_progress()
     if result["missing_rounds"]:  # The 5 lost peers were the holders of these rounds.
         await restore_rounds(fleet, lost, result["missing_rounds"])
-    number, model_hash = candidates[0].stem.split("-")
+    number, model_hash = candidates[0].stem.split("-")[:2]
     record = await fleet.auditor.fetch_round(int(number))
     fleet.record_value(
         "model_hash of the round that the survivors voted for", model_hash, record["model_hash"]
@@ -146,7 +146,7 @@ async def run_kept_vote(fleet: Fleet) -> None:
 async def restore_rounds(fleet: Fleet, lost: list[str], missing_rounds: list[int]) -> None:
     """Copy the rounds from the lost disks to one member. `archive` then requires their 5 holders."""
     for number in missing_rounds:
-        holders = [peer for peer in lost if faults.list_files(fleet, [peer], f"*/{number:010}-*.safetensors")]
+        holders = [peer for peer in lost if faults.list_model_files(fleet, [peer], f"*/{number:010}-*")]
         fleet.record_value(f"lost copies of the missing round {number}, up to 5", 5, min(5, len(holders)))
     member = fleet.members[0]
     for number in missing_rounds[:2]:
@@ -192,7 +192,7 @@ async def run_abandoned_majority(fleet: Fleet) -> None:
 async def run_new_peers(fleet: Fleet) -> None:
     """Two peers survive, so that the recovery needs new peers and some rounds are missing."""
     await wait_until(lambda: fleet.clients.latest_round >= 40, 120)
-    holders = [peer for peer in fleet.members if faults.list_files(fleet, [peer], f"*/{1:010}-*.safetensors")]
+    holders = [peer for peer in fleet.members if faults.list_model_files(fleet, [peer], f"*/{1:010}-*")]
     lost = extend_sample(fleet, holders, len(fleet.members) - 2)
     await exclude_from_history(fleet, lost)
     await asyncio.sleep(fleet.random.uniform(0, fleet.settings.round_period))

@@ -69,7 +69,7 @@ async def observe_start(fleet: Fleet, peer: str, exit_code: int, is_changed: boo
 
 
 def list_stored_rounds(fleet: Fleet, peers: list[str]) -> set[int]:
-    return {int(path.name[:10]) for path in faults.list_files(fleet, peers, "*/0*.safetensors")}
+    return {int(path.name[:10]) for path in faults.list_model_files(fleet, peers, "*/0*")}
 
 
 async def kill_fleet_after_repair(fleet: Fleet, victims: list[str]) -> None:
