@@ -16,6 +16,7 @@ from simulator.runner import FIRST_CONTROL_FAULT_SEED, run_seed
 from simulator.traffic import record_transfers
 from simulator.violation import Violation
 from tests.simulation.fleets import run_to_round
+from tests.simulation.test_recovery import recover_fleet, wait_for_rounds
 
 FAULT_NAMES = (
     "pin_round",
@@ -176,6 +177,27 @@ def test_retention_bounds_the_disks_and_a_wiped_box_catches_up():
         rounds = {key[0] for key in map(store.parse_model_path, paths) if key}
         assert {number for number in rounds if number < 20} == {3}
         simulation.finish()
+
+
+def test_recovery_keeps_the_pin_and_misses_no_expired_round():
+    settings = msgspec.structs.replace(FAST_CONFIG.settings, keep_rounds=3)
+    with Simulation(replace(FAST_CONFIG, sites=create_sites(3, 2, 2), settings=settings)) as simulation:
+        run_to_round(simulation, 2)
+        commit_change(simulation, pins={ALL_SITES: 2})
+        run_to_round(simulation, 12)
+        simulation.allow_several_histories()
+        survivors = simulation.hosts[:3]
+        for host in simulation.hosts[3:]:
+            host.lose_power()
+        simulation.run_for(30)
+
+        draft = recover_fleet(simulation, survivors[0])
+
+        plan = draft.recovery_status.plan
+        assert (list(plan.missing_rounds), list(plan.damaged_rounds)) == ([], [])
+        wait_for_rounds(simulation, survivors, draft.parent.round + 4)
+        wait_for_served_round(simulation, 2, survivors, timeout=0)
+        assert simulation.call_peer(survivors[1], lambda peer: peer.get_round(5)).updates
 
 
 @pytest.mark.parametrize("seed", range(FIRST_CONTROL_FAULT_SEED, FIRST_CONTROL_FAULT_SEED + 3))
