@@ -35,7 +35,7 @@ class FleetConfig:
     irregular_update_probability: float = 0.05
     """The probability, each, of a skipped round, a stale base, a repeated request and a straggler."""
     has_timed_training: bool = False
-    """Whether the trainers keep the history of their training times, without which they start at once."""
+    """If False, the trainers start at once, as they do without time to spare."""
     coordinates_per_peer: int = 64
     dense_value_count: int = 0
     """The size of a second tensor, which the compact precision rounds. See deltas.py."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 from contextlib import suppress
 from functools import partial
 
@@ -45,10 +46,10 @@ class Workload:
         fleet.start_callbacks.append(lambda host: host.loop.spawn_task(self._run_trainer(host), "trainer"))
 
     async def _run_trainer(self, host: Host) -> None:
+        if not self._fleet.config.has_timed_training:
+            host.peer.schedule.estimate_lead_seconds = lambda settings: math.inf  # type: ignore[method-assign]
         base_round = -1
         while True:
-            if not self._fleet.config.has_timed_training:
-                host.peer.schedule.durations.clear()
             if self.waits_for_settlement:
                 base_round = await host.peer.wait_for_training(base_round)
             else:

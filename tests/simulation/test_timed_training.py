@@ -116,6 +116,26 @@ def test_hung_trainer_delays_the_others_by_the_tolerance(straggler_id):
             assert_prompt_round(simulation, number, others, TOLERANCE_SECONDS + 6.0)
 
 
+def test_box_that_lost_power_between_rounds_does_not_delay_its_site():
+    with run_fleet(LARGE_SITES) as simulation:
+        simulation.run_for(10.0)
+        tree = simulation.hosts[12].peer.components.routes.get_tree(1)
+        hubs = simulation.find_hosts_with_role("hub")
+        frozen = next(host for item in tree.order[2:] if (host := simulation.hosts[item]) not in hubs)
+        frozen.pause()
+        assert_prompt_round(simulation, 2, [host for host in simulation.hosts if host is not frozen], 4.5)
+
+
+def test_slow_site_starts_in_time_for_a_short_collect_timeout():
+    """Its upload takes 24 s, and its trainers end 2 s early and 2 s late."""
+    settings = Settings(round_period=100.0, collect_timeout=8.0)
+    with run_fleet((*SMALL_SITES, Site(2, 10.0, 1000.0)), settings, model_bytes=30e6) as simulation:
+        simulation.wait_for_round(3)
+        simulation.workload.fixed_training_times[simulation.hosts[-2]] -= 2.0
+        simulation.workload.fixed_training_times[simulation.hosts[-1]] += 2.0
+        assert_prompt_round(simulation, 4, simulation.hosts, 24.0 + 20.0)
+
+
 def test_hung_trainer_does_not_delay_rounds_without_a_period():
     with run_fleet(LARGE_SITES, Settings(round_period=0.0)) as simulation:
         simulation.workload.fixed_training_times[simulation.hosts[10]] = HUNG_SECONDS

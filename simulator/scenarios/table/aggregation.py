@@ -85,7 +85,7 @@ def _list_volume_scenarios() -> Iterator[Scenario]:
     for number in (2, 3, 4):
         others = ALL - SiteOf(RecordedHubs(number))
         steps += [
-            *run_round(number, 20),
+            *run_round(number, 19),
             Expect(MaxSiteTraffic(others, until="spread") == 1, "models uploaded by a site"),
             # The excess is the header of the safetensors file.
             Expect(MaxSiteTraffic(others, "destination") <= 1.0001, "models received by a site"),
@@ -93,7 +93,11 @@ def _list_volume_scenarios() -> Iterator[Scenario]:
     yield Scenario(
         "one-model-each-way",
         create_slow_training_config(
-            (Site(4, 50.0, 100.0),) * 5, coordinates_per_peer=2**14, chunk_count=10, lan_mbit=1000.0
+            # From 20 peers on, a round need not wait for the last one.
+            (*[Site(4, 50.0, 100.0)] * 4, Site(3, 50.0, 100.0)),
+            coordinates_per_peer=2**14,
+            chunk_count=10,
+            lan_mbit=1000.0,
         ),
         [*steps, Finish()],
     )

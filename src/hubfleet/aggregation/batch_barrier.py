@@ -20,12 +20,8 @@ FIRST_PROBE_HEARTBEATS = 0.25
 PROBE_HEARTBEATS = 0.5
 MAX_PROBE_WIDTH = 16
 UPLOAD_MARGIN = 1.3
-RESERVE_SHARE = (
-    0.1  # Of the collect timeout, and at most one progress window, for the hops to the coordinator.
-)
-FILL_SHARE = (
-    0.25  # Of one upload, which a batch may wait for its senders if it is too late for its round anyway.
-)
+RESERVE_SHARE = 0.1  # Of the collect timeout, and at most a progress window, for the hops to the hubs.
+FILL_SHARE = 0.25  # Of one upload: how long a batch that is too late for its round waits for its senders.
 LEVEL_HEARTBEATS = 0.25  # With one LAN transfer, the time that a relay waits longer than those below it.
 
 
@@ -57,6 +53,16 @@ class BatchBarrier:
         context = self._context
         is_remote = len(context.site_peer_ids) == 1 or context.settings.has_remote_acknowledgement
         return 0.0 if is_remote else self._transfers.estimate_site_seconds()
+
+    def estimate_lead_seconds(self) -> float:
+        """Return how long before the opening an own update must be acknowledged. An early close has no effect."""
+        open_time, upload_seconds = self._current_plan.open_time, self.estimate_upload_seconds()
+        if not open_time <= self._current_plan.deadline < math.inf:
+            return upload_seconds
+        latest_time = self._get_upload_deadline(upload_seconds) - get_tolerance_seconds(
+            self._context.settings
+        )
+        return max(upload_seconds, open_time - latest_time)
 
     async def wait_for_senders(
         self, base_round: int, is_root: bool, has_arrived: Callable[[UpdateKey], bool], arrived: Signal
@@ -91,40 +97,33 @@ class BatchBarrier:
 
     async def _wait_for_deadline(self, start_time: float, delay: float, flushed: asyncio.Event) -> None:
         """Set flushed at the flush time, and return at the deadline. Both come delay seconds later for this relay."""
-        settings, current_plan = self._context.settings, self._current_plan
-        while (now := get_time()) < (
-            time := min(self._get_flush_time(start_time), self._get_deadline(start_time))
-        ):
-            await current_plan.changed.wait(min(time - now, PROBE_HEARTBEATS * settings.heartbeat_interval))
-        deadline = min(now + settings.progress_window, self._get_deadline(start_time))
+        context, current_plan = self._context, self._current_plan
+        while True:
+            now, upload_seconds = get_time(), self._transfers.estimate_wan_seconds()
+            deadline, flush_time = (
+                time if time > start_time else start_time + FILL_SHARE * upload_seconds
+                for time in (self._get_upload_deadline(upload_seconds), current_plan.flush_time)
+            )
+            if (seconds := min(deadline, flush_time, self._get_site_flush_time(start_time)) - now) <= 0:
+                break
+            await current_plan.changed.wait(min(seconds, PROBE_HEARTBEATS * context.heartbeat_interval))
         await asyncio.sleep(delay)
         flushed.set()
-        await asyncio.sleep(deadline - now)
+        # An update in transit that misses the batch needs a further upload.
+        await asyncio.sleep(min(deadline - now, max(context.settings.progress_window, upload_seconds)))
 
-    def _get_flush_time(self, start_time: float) -> float:
-        """Return when to stop waiting for the peers that are still training.
+    def _get_site_flush_time(self, start_time: float) -> float:
+        """Timed trainers hand in one upload before the opening, so a slow site cannot wait for the fleet's flush."""
+        context, transfers = self._context, self._transfers
+        time = self._current_plan.open_time + get_tolerance_seconds(context.settings)
+        time -= min(transfers.get_stated_seconds(), transfers.estimate_site_seconds())
+        return time if start_time < time and count_stragglers(len(context.roster.members)) else math.inf
 
-        Timed trainers hand in one upload before the opening, so a slow site cannot wait for the fleet's flush.
-        """
-        context, current_plan = self._context, self._current_plan
-        site_time = current_plan.open_time + get_tolerance_seconds(context.settings)
-        site_time -= min(self._transfers.get_stated_seconds(), self._transfers.estimate_site_seconds())
-        is_timed = start_time < site_time and count_stragglers(len(context.roster.members))
-        return min(
-            self._postpone_if_missed(current_plan.flush_time, start_time), site_time if is_timed else math.inf
-        )
-
-    def _get_deadline(self, start_time: float) -> float:
-        """Return the latest start of an upload that ends before the collect timeout."""
+    def _get_upload_deadline(self, upload_seconds: float) -> float:
+        """Return the latest start of an upload that ends before the plan's deadline."""
         settings = self._context.settings
         reserve_seconds = min(RESERVE_SHARE * settings.collect_timeout, settings.progress_window)
-        upload_seconds = UPLOAD_MARGIN * self._transfers.estimate_wan_seconds()
-        return self._postpone_if_missed(
-            self._current_plan.deadline - upload_seconds - reserve_seconds, start_time
-        )
-
-    def _postpone_if_missed(self, time: float, start_time: float) -> float:
-        return time if time > start_time else start_time + FILL_SHARE * self._transfers.estimate_wan_seconds()
+        return self._current_plan.deadline - UPLOAD_MARGIN * upload_seconds - reserve_seconds
 
     async def _probe(self, base_round: int, expected: list[int], flushed: asyncio.Event) -> None:
         """Remove from expected the peers that will not contribute. One that will is reason enough to wait."""

@@ -52,7 +52,8 @@ class Routes:
         """Return the suspects, and the peers of this site that missed a liveness check which this peer answered."""
         context, now = self._context, get_time()
         self._suspects = {peer_id: time for peer_id, time in self._suspects.items() if time > now}
-        skipped, live_peers = set(self._suspects), context.ledger.record.live_peers
+        skipped = set(self._suspects)
+        live_peers = context.ledger.record.live_peers & ~self._links.search.lost_peers
         if has_bit(live_peers, context.peer_id):
             skipped.update(peer_id for peer_id in context.site_peer_ids if not has_bit(live_peers, peer_id))
         return skipped

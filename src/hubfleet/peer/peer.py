@@ -580,12 +580,13 @@ class Peer:
         is_submitted = base_round in pending_rounds or not context.ledger.settled.is_open(
             (context.peer_id, base_round)
         )
-        upload_seconds = self.components.batch_barrier.estimate_upload_seconds()
+        barrier = self.components.batch_barrier
         # Where an upload outlasts a round, a second one would share the uplink with it, and delay both.
-        max_pending_count = 1 if upload_seconds < max(settings.round_period, settings.collect_timeout) else 0
+        round_seconds = max(settings.round_period, settings.collect_timeout)
+        max_pending_count = 1 if barrier.estimate_upload_seconds() < round_seconds else 0
         if is_submitted or len(pending_rounds) > max_pending_count or context.roster.is_paused:
             return math.inf
-        lead_seconds = self.schedule.estimate_lead_seconds(settings) + upload_seconds
+        lead_seconds = self.schedule.estimate_lead_seconds(settings) + barrier.estimate_lead_seconds()
         if lead_seconds >= settings.round_period:
             return 0.0
         if follower.open_time is None:  # This peer has skipped rounds, and the next heartbeat tells the time.
