@@ -46,6 +46,7 @@ DECLINED_REPAIR_HEARTBEATS = 60
 """The interval of the checks of a round that more peers decline than hold. It is near that of the default period."""
 RELEASE_ROUND_COUNT = 16
 """Surplus copies that one peer has the replicas verify at a time."""
+SCRUB_PAUSE_FACTOR = 20  # Times the hash of a model on a slow disk.
 MAX_SCRUB_CYCLE_SECONDS = 7 * 86400.0
 
 
@@ -423,7 +424,9 @@ class Archive:
         """Verify every copy in turn. The first one is random, so that frequent restarts starve no round."""
         last_round: int | None = None
         while True:
-            interval = self.get_repair_interval()
+            interval = max(
+                self.get_repair_interval(), SCRUB_PAUSE_FACTOR * self._store.estimate_hash_seconds()
+            )
             await asyncio.sleep(interval)
             rounds = sorted(self._store.archived_rounds)
             for _ in range(math.ceil(len(rounds) * min(1.0, interval / MAX_SCRUB_CYCLE_SECONDS))):

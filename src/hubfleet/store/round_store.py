@@ -73,12 +73,13 @@ class _Damage:
     retry_time: float = -math.inf
 
 
-@dataclass(frozen=True)
+@dataclass
 class _CachedModel:
     round: int
     manifest: ModelManifest
     data: memoryview
     start_time: float = field(default_factory=get_time)
+    verification_time: float = field(default_factory=get_time)
 
 
 class RoundStore:
@@ -172,6 +173,9 @@ class RoundStore:
 
     def has_model(self, round_number: int, sha256: bytes) -> bool:
         return sha256 in self._models.get(round_number, ())
+
+    def _is_whole(self, key: ModelKey) -> bool:
+        return self.has_model(*key) and key not in self.deltas.derived
 
     def has_round(self, commit: Commit) -> bool:
         return self.has_record(commit.round) and self.has_model(commit.round, commit.record.body.model.sha256)
@@ -360,15 +364,25 @@ class RoundStore:
         if (cached := self._cached) is None or cached.manifest.sha256 != sha256:
             return None
 
+        # The readers of a new round come within seconds, which is no longer than one of them uses the model.
+        start_time = get_time()
+        needs_check = start_time > cached.verification_time + self._context.settings.failure_timeout
+
         def verify_data() -> memoryview | None:
             model = allocate_buffer(len(cached.data)) if needs_copy else cached.data
             if needs_copy:
                 model[:] = cached.data
-            return model if cached.manifest.matches(model) else None
+            return None if needs_check and not cached.manifest.matches(model) else model
 
-        if (model := await self._disk.run(verify_data)) is None:
+        model = await self._disk.run(verify_data) if needs_check or needs_copy else cached.data
+        if model is None:
             self._context.faults.report_own_fault("a model has changed in its memory")
-            self._cached = None if self._cached is cached else self._cached
+        elif needs_check:
+            cached.verification_time = start_time
+        # A copy becomes the next model, and the later readers of a whole parent have its file.
+        is_replaced = needs_copy and self._is_whole((cached.round, sha256))
+        if self._cached is cached and (model is None or is_replaced):
+            self._cached = None
         return model
 
     async def read_model(
@@ -380,7 +394,7 @@ class RoundStore:
             return model
         if not self.has_model(*key) and (sharing_round := self._find_sharing_round(*key)) is not None:
             key = sharing_round, manifest.sha256
-        if key not in self.deltas.derived:
+        if key not in self.deltas.derived and (needs_copy or round_number < self.get_held_round()):
             return await self._run_check(key, lambda _: deltas.load_model(self.files, key, manifest))
         async with self._rebuild_lock:  # After a start, several readers need the held model at once.
             if (model := await self._read_cache(manifest.sha256, needs_copy)) is not None:
@@ -395,6 +409,7 @@ class RoundStore:
             )
             if model and not needs_copy and (self._cached is None or self._cached.round <= round_number):
                 self.cache_model(round_number, manifest, model := model.toreadonly())
+                self.changed.notify()
             return model
 
     async def read_model_range(self, round_number: int, sha256: bytes, offset: int, size: int) -> Buffer:
@@ -542,8 +557,11 @@ class RoundStore:
         get_sharing_round = self._context.roster.get_sharing_round
         first_round = get_sharing_round(round_number)
         for number in (first_round, round_number - 1, round_number + 1):
-            is_whole = self.has_model(number, sha256) and (number, sha256) not in self.deltas.derived
-            if number != round_number and is_whole and get_sharing_round(number) == first_round:
+            if (
+                number != round_number
+                and self._is_whole((number, sha256))
+                and get_sharing_round(number) == first_round
+            ):
                 return number
         return None
 
