@@ -63,7 +63,7 @@ def measure_first_round(simulation, trained_count=DENSE_COUNT):
 @pytest.mark.parametrize("fault", [None, "restart", "lost file"])
 @pytest.mark.parametrize(("first_ratio", "second_ratio"), [(None, 0.25), (0.25, None), (0.25, 1.0)])
 def test_retry_in_another_encoding_is_the_same_update(monkeypatch, first_ratio, second_ratio, fault):
-    with run_fleet(monkeypatch, Precision.EXACT) as simulation:
+    with run_fleet(monkeypatch, Precision.COMPACT if first_ratio else Precision.EXACT) as simulation:
         owner, replica = simulation.hosts[:2]
         monkeypatch.setattr(Updates, "_choose_step_ratio", lambda updates, sample_count: first_ratio)
         path = store.get_update_path(update_id := submit_update(simulation, owner))

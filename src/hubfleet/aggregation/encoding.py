@@ -1,6 +1,5 @@
 """Converts runs of consecutive chunks between their values and their encoding. No I/O."""
 
-import math
 import statistics
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
@@ -24,6 +23,9 @@ from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Update, UpdateKey
 from hubfleet.model.layout import Coefficient, Layout
 from hubfleet.runtime.buffers import Buffer
+
+MIN_AVERAGED_SITE_COUNT = 6
+"""Among fewer sites, any one can dominate a round, so none gets a step above the usual one."""
 
 
 class WrongSumError(ArithmeticError):
@@ -118,10 +120,16 @@ class VectorCodec:
     ) -> Buffer:
         """Return the sum of terms, which are values of chunks. Raises WrongSumError.
 
-        is_single says that the only term has the coefficient 1.
+        is_single says that the only term has the coefficient 1. A sum is computed twice, unless all of it has rounding
+        errors: a wrong value that checksum does not show is then of their size.
         """
         offset = chunks.start * self.chunk_layout.chunk_size
-        total = next(iter(terms))[1] if is_single else compute_verified_sum(self.layout, offset, terms)
+        if is_single:
+            total: Buffer | None = next(iter(terms))[1]
+        elif checksum and self.chunk_codec.are_rounded(chunks, checksum.variances):
+            total = self.layout.sum_weighted(offset, terms)
+        else:
+            total = compute_verified_sum(self.layout, offset, terms)
         if total is None:
             raise WrongSumError("two computations of its sum differ")
         if checksum and not self.matches_checksum(chunks, total, checksum):
@@ -129,12 +137,13 @@ class VectorCodec:
         return total
 
 
-def choose_site_step_ratio(ledger: Ledger, sample_counts: Sequence[int]) -> float:
-    """Return the step ratio with which the mean of updates with sample_counts leaves its site."""
+def choose_site_step_ratio(ledger: Ledger, site_size: int, sample_counts: Sequence[int]) -> float:
+    """Return the step ratio with which the mean of updates with sample_counts leaves a site of site_size peers."""
     roster, history = ledger.roster, ledger.record.size_history
     capped = decode_bitmap(history.capped_peers)
     counts = {peer: count for peer, count in enumerate(history.sample_counts) if not has_bit(capped, peer)}
     squares = [sum(counts.get(peer, 0) ** 2 for peer in peer_ids) for peer_ids in roster.by_site.values()]
-    mean_square = statistics.fmean([item for item in squares if item] or [math.inf])
-    size_ratio = len(roster.members) / len(roster.by_site) / len(sample_counts)
+    squares = [item for item in squares if item]
+    mean_square = statistics.fmean(squares) if len(squares) >= MIN_AVERAGED_SITE_COUNT else 0.0
+    size_ratio = len(roster.members) / len(roster.by_site) / site_size
     return compute_site_step_ratio(size_ratio, mean_square / sum(count**2 for count in sample_counts))

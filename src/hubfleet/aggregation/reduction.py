@@ -18,7 +18,7 @@ from hubfleet.aggregation.encoding import WrongSumError
 from hubfleet.aggregation.manifest import ShardMap, list_placed_chunks
 from hubfleet.aggregation.server_step import LastChangeLostError, LastChangeReader, apply_server_step
 from hubfleet.aggregation.vector_store import Entry, VectorKind, VectorStore
-from hubfleet.aggregation.weighted_sum import WORKER_COUNT, sum_chunks
+from hubfleet.aggregation.weighted_sum import sum_chunks
 from hubfleet.codec.checksum import Checksum, combine_checksums
 from hubfleet.codec.quantization import Rounding, RoundingError
 from hubfleet.context import PeerContext
@@ -32,6 +32,8 @@ from hubfleet.transport.channel import Message, RefusedError
 from hubfleet.transport.messenger import Reply
 from hubfleet.transport.pacer import MAX_REQUEST_BYTES, Priority
 
+WORKER_COUNT = 3
+"""Hides the round trips for partial sums. Arithmetic gains nothing from threads (journal/encoded-vectors.md)."""
 MAX_CONCURRENT_GROUP_COUNT = 16  # Bounds the partial sums in memory.
 
 Terms: TypeAlias = Annotated[tuple[tuple[tuple[float, float], bytes], ...], msgspec.Meta(min_length=1)]
@@ -208,8 +210,10 @@ class ShardReducer:
                 ]
                 await store.run_on_disk(partial(encode_total, chunks, subtotals, last_chunks))
 
+        owners = {owner for shard_map, _ in groups for owner, _ in list_placed_chunks(shard_map, shard)}
+        worker_count = 1 if owners == {self._context.peer_id} else WORKER_COUNT
         try:
-            await run_concurrently(reduce_chunks() for _ in range(WORKER_COUNT))
+            await run_concurrently(reduce_chunks() for _ in range(worker_count))
         except LastChangeLostError:
             return Shard(lacks_last_change=True)
         except _ShardOwnerError as error:

@@ -273,7 +273,9 @@ class Relay:
         if not context.settings.is_compact or not self._unsummable.isdisjoint(output.inputs):
             return None
         if is_root and output.group[1]:
-            return choose_site_step_ratio(context.ledger, [item.sample_count for item in manifest.updates])
+            return choose_site_step_ratio(
+                context.ledger, len(context.site_peer_ids), [item.sample_count for item in manifest.updates]
+            )
         return UPDATE_STEP_RATIO if len(output.inputs) > 1 else None
 
     def _list_checking_peers(self, output: _Output) -> list[int]:

@@ -16,11 +16,8 @@ from hubfleet.codec.checksum import Checksum, join_checksums
 from hubfleet.codec.quantization import Rounding
 from hubfleet.model.layout import Coefficient
 from hubfleet.runtime.buffers import Buffer
-from hubfleet.runtime.tasks import ResultT, run_concurrently
+from hubfleet.runtime.tasks import ResultT
 from hubfleet.transport.pacer import MAX_REQUEST_BYTES
-
-WORKER_COUNT = 3
-"""The runs of chunks that are summed or encoded at a time."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -46,9 +43,11 @@ class WeightedSum:
         """Return this vector with its chunk sizes, rounded to step_ratio if given. See sum_chunks for errors."""
         if step_ratio is None and len(self.terms) == 1:
             return self
-        raw_layout, rounding = store.chunk_layout, Rounding(step_ratio, self._seed) if step_ratio else None
-        sizes, checksums = list(raw_layout.sizes), {}
-        rounded_chunks: list[Buffer] = [b""] * len(sizes)
+        # The seed follows from the terms, so a peer that replaces this one can resume its upload.
+        rounding = Rounding(step_ratio, self.manifest.id) if step_ratio else None
+        raw_layout, sizes = store.chunk_layout, list(store.chunk_layout.sizes)
+        rounded_chunks: list[Buffer] = []
+        checksums: list[Checksum] = []
         # An exact sum with a raw term is raw too.
         remaining = [
             index
@@ -60,25 +59,17 @@ class WeightedSum:
             run = store.codec.encode_chunks(chunks, total, rounding)
             sizes[chunks.start : chunks.stop] = map(len, run.chunks)
             if run.checksum:
-                rounded_chunks[chunks.start : chunks.stop], checksums[chunks.start] = run.chunks, run.checksum
+                rounded_chunks.extend(run.chunks)
+                checksums.append(run.checksum)
 
-        async def encode_remaining() -> None:
-            while remaining:
-                chunks = raw_layout.pop_chunks(remaining, MAX_REQUEST_BYTES)
-                await sum_chunks(store, self.terms, chunks, self.manifest.get_checksum(), encode_total)
-
-        if remaining:
-            await run_concurrently(encode_remaining() for _ in range(WORKER_COUNT))
-        checksum = join_checksums([checksums[key] for key in sorted(checksums)], self.manifest.get_checksum())
+        while remaining:
+            chunks = raw_layout.pop_chunks(remaining, MAX_REQUEST_BYTES)
+            await sum_chunks(store, self.terms, chunks, self.manifest.get_checksum(), encode_total)
+        checksum = join_checksums(checksums, self.manifest.get_checksum())
         manifest = msgspec.structs.replace(
             self.manifest, checksum=checksum, chunk_sizes=raw_layout.with_sizes(sizes).chunk_sizes
         )
-        return dataclasses.replace(self, manifest=manifest, rounded_chunks=rounded_chunks if rounding else ())
-
-    @property
-    def _seed(self) -> bytes:
-        """It follows from the terms, so a peer that replaces this one can resume its upload."""
-        return b"batch" + self.manifest.id
+        return dataclasses.replace(self, manifest=manifest, rounded_chunks=rounded_chunks)
 
     async def read_chunks(self, store: VectorStore, chunks: range) -> Buffer:
         """Return the concatenation of the encoded chunks. See sum_chunks for errors."""

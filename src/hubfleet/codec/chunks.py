@@ -66,6 +66,13 @@ class ChunkCodec:
         first, last = np.searchsorted(self._starts, [start + 1, stop]).tolist()
         return slice(first - 1, last), [0, *(self._starts[first:last] - start).tolist(), stop - start]
 
+    def are_rounded(self, chunks: range, variances: bytes) -> bool:
+        """Return whether every tensor in chunks has a rounding error, by the variances of a Checksum."""
+        indices = self._rounded_indices[
+            self._list_pieces(chunks[0])[0].start : self._list_pieces(chunks[-1])[0].stop
+        ]
+        return bool(variances and indices.min() >= 0 and np.frombuffer(variances, "<f8")[indices].all())
+
     def _get_values(self, index: int, data: Buffer, start: int, stop: int) -> Array:
         dtype = np.dtype("<f8" if index * self.chunk_size + start < self.layout.float64_size else "<f4")
         return np.frombuffer(data, dtype, (stop - start) // dtype.itemsize, start)

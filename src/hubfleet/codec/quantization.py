@@ -16,7 +16,7 @@ UPDATE_STEP_RATIO = 0.25
 SITE_STEP_RATIO = 1.0
 """For a site of the mean size."""
 MAX_SITE_STEP_RATIO = 2.0
-"""A late batch can be alone in its round, and its error is then that of the round."""
+"""A batch can be alone in its round, and its error is then that of the round."""
 CHANGE_STEP_RATIO = 0.5
 MIN_STEP, MAX_STEP = 2.0**-50, 2.0**50
 """Between these, the square of a step is a normal float32."""
@@ -40,7 +40,7 @@ class Rounding(NamedTuple):
 def compute_site_step_ratio(size_ratio: float, sample_ratio: float) -> float:
     """Return a step ratio with which each site adds the same error to the round, so that small sites send few bits.
 
-    The arguments are those of the mean site over those of this batch: the number of updates, and the sum of the squared
+    The arguments are those of the mean site over those of this one: the number of peers, and the sum of the squared
     sample counts. The second comes from earlier rounds, so it only keeps a heavy batch from a coarse step.
     """
     ratio = SITE_STEP_RATIO * math.sqrt(min(size_ratio, max(1.0, sample_ratio)))

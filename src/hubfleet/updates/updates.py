@@ -86,7 +86,7 @@ class Updates:
         if not context.settings.is_compact:
             return None
         is_alone = len(context.site_peer_ids) == 1
-        return choose_site_step_ratio(context.ledger, [sample_count]) if is_alone else UPDATE_STEP_RATIO
+        return choose_site_step_ratio(context.ledger, 1, [sample_count]) if is_alone else UPDATE_STEP_RATIO
 
     def _check_pending(self, update: Update) -> None:
         """Raise unless update repeats a pending update, or this peer can take a new one."""

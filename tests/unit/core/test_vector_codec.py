@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from hubfleet.aggregation.encoding import VectorCodec, choose_site_step_ratio
+from hubfleet.aggregation.encoding import VectorCodec, WrongSumError, choose_site_step_ratio
 from hubfleet.codec.checksum import combine_checksums, join_checksums
 from hubfleet.codec.error_bounds import decode_error_bounds, encode_error_bounds
 from hubfleet.codec.quantization import Rounding
@@ -104,12 +104,39 @@ def test_steps_of_the_sites_keep_the_error_of_independent_updates_below_half_of_
     ledger = create_ledger([[history_factor * count for count in site] for site in sites])
     squares = [sum(count**2 for count in site) for site in sites]
     site_error = np.average(
-        [choose_site_step_ratio(ledger, site) ** 2 / 6 for site in sites], weights=squares
+        [choose_site_step_ratio(ledger, len(site), site) ** 2 / 6 for site in sites], weights=squares
     )
     assert math.sqrt((1 + 0.25**2 / 6 + site_error) * (1 + 0.5**2 / 6) - 1) < 0.5
 
 
 def test_small_site_gets_a_coarse_step_unless_it_has_many_samples_and_a_mistaken_count_changes_nothing():
-    ledger = create_ledger([[10**9, *[10] * 6], [10] * 8, [10]], capped_peers=1)
-    assert choose_site_step_ratio(ledger, [10]) == 2
-    assert choose_site_step_ratio(ledger, [100]) == 1
+    ledger = create_ledger([[10**9, *[10] * 6], *[[10] * 8] * 4, [10]], capped_peers=1)
+    assert choose_site_step_ratio(ledger, 1, [10]) == 2
+    assert choose_site_step_ratio(ledger, 1, [100]) == 1
+    assert choose_site_step_ratio(create_ledger([[10] * 8] * 4 + [[10]]), 1, [10]) == 1
+
+
+@pytest.mark.parametrize(("name", "error"), [("bias", 1e-6), ("variance", 1e-6), ("kernel", 0.1)])
+def test_wrong_value_in_a_sum_of_rounded_updates_is_found_if_it_exceeds_the_rounding(
+    monkeypatch, name, error
+):
+    codec = create_codec()
+    update, start = (
+        codec.encode_update((0, 0), 1, draw_vector(codec, 0), {}, 0.25),
+        codec.layout.tensor_ranges[name],
+    )
+    start = start[len(start) // 8 * 4]
+    index, sum_weighted = start // codec.chunk_layout.chunk_size, codec.layout.sum_weighted
+    chunks, checksum = range(index, index + 1), combine_checksums([(0.5, update.manifest.checksum)] * 2)
+    terms = [(0.5, codec.decode_chunks(chunks, update.chunks[index : index + 1]))] * 2
+
+    def sum_wrongly(offset, terms):
+        total = sum_weighted(offset, terms)
+        np.frombuffer(total, np.float32)[(start - offset) // 4] += error
+        return total
+
+    assert codec.chunk_codec.are_rounded(chunks, checksum.variances) == (name == "kernel")
+    codec.add_terms(chunks, terms, checksum, False)
+    monkeypatch.setattr(codec.layout, "sum_weighted", sum_wrongly)
+    with pytest.raises(WrongSumError):
+        codec.add_terms(chunks, terms, checksum, False)
