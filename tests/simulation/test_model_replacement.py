@@ -106,20 +106,19 @@ def test_rollback_of_80_mb_reaches_every_box_within_60_s_at_the_default_period(v
 @pytest.mark.parametrize("stop", ["kill", "lose_power", "pause"])
 @pytest.mark.parametrize("role", ["coordinator", "other"])
 def test_rounds_go_on_after_the_loss_of_the_only_copy(role, stop):
-    config = replace(FAST_CONFIG, lan_mbit=100.0, scaled_model_bytes=20e6, chunk_count=16)
+    config = replace(
+        FAST_CONFIG, lan_mbit=100.0, scaled_model_bytes=20e6, chunk_count=16, coordinates_per_peer=2048
+    )
     with run_fleet(config) as simulation:
         simulation.run_until(lambda: simulation.find_hosts_with_role("coordinator"), 10.0, "a coordinator")
         coordinator = simulation.find_hosts_with_role("coordinator")[0]
         via = coordinator if role == "coordinator" else simulation.list_other_hosts([coordinator])[0]
         simulation.operator.set_model(via, choose_model(simulation, "file")[0])
         follower = via.peer.components.follower
-        simulation.run_until(
-            lambda: (
-                follower.heartbeat and follower.heartbeat.candidate and follower.heartbeat.candidate.model
-            ),
-            30.0,
-            "the model to spread",
-        )
+        while not (
+            follower.heartbeat and follower.heartbeat.candidate and follower.heartbeat.candidate.model
+        ):
+            simulation.run_for(0.001)  # Its neighbours could soon have requested every chunk.
         getattr(via, stop)()
         round_number = simulation.history.latest_round + 1
 

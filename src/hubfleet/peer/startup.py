@@ -48,6 +48,10 @@ async def open_store(
     context.tasks.spawn(state.run())
     if must_save:
         await state.save()
+    # _prepare_files would remove the temporary file of the record of start_ledger.
+    await state.changed.wait_until(
+        lambda: state.storage_error or not state.saved or state.saved.acceptor.round > context.ledger.round
+    )
     await state.retry_disk_operation(lambda: _prepare_files(components, read_initial_model))
     components.store.remember_commit(context.ledger.commit)
     state.add_commit(context.ledger.commit)
