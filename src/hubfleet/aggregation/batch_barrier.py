@@ -5,7 +5,7 @@ import enum
 import math
 from collections.abc import Callable
 
-from hubfleet.aggregation.flush import count_stragglers, get_tolerance_seconds
+from hubfleet.aggregation.flush import get_tolerance_seconds
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.context import PeerContext
@@ -117,7 +117,7 @@ class BatchBarrier:
         context, transfers = self._context, self._transfers
         time = self._current_plan.open_time + get_tolerance_seconds(context.settings)
         time -= min(transfers.get_stated_seconds(), transfers.estimate_site_seconds())
-        return time if start_time < time and count_stragglers(len(context.roster.members)) else math.inf
+        return time if start_time < time else math.inf
 
     def _get_upload_deadline(self, upload_seconds: float) -> float:
         """Return the latest start of an upload that ends before the plan's deadline."""
