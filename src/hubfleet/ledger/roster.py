@@ -410,7 +410,9 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
 
     @cached_property
     def encoded(self) -> bytes:
-        return msgspec.msgpack.encode(self)
+        """msgspec gives a Struct of 16 or more fields a 3-byte map header, and stored digests cover a 1-byte one."""
+        data = msgspec.msgpack.encode(self)
+        return bytes([0x80 | data[2]]) + data[3:] if data[:2] == b"\xde\x00" and data[2] < 16 else data
 
     @cached_property
     def digest(self) -> bytes:
