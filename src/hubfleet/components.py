@@ -74,6 +74,7 @@ class PeerComponents:
             replica_client,
             self.batch_barrier,
             self.cross_checker,
+            detector,
         )
 
         # A commit is announced first, so that neighbours have it before anything about the next round.
@@ -128,9 +129,6 @@ class PeerComponents:
             list_archived_rounds=lambda: tuple(archive.confirmed_rounds),
             lacks_vector_space=vector_store.lacks_space,
             list_pending_rounds=lambda: [entry.manifest.base_round for entry in self.replicator.list_own()],
-            is_uploading=lambda: transfers.upload_count > 0,
-            slow_shard_owners=transfers.slow_shard_owners,
-            has_slow_uplink=transfers.has_measured_slow_uplink,
         )
 
         self.locator = locator = ReplicaLocator(context, routes, vector_store, self.history)

@@ -29,6 +29,7 @@ from hubfleet.codec.quantization import UPDATE_STEP_RATIO
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.record import UpdateKey
+from hubfleet.overlay.failure_detector import FailureDetector
 from hubfleet.overlay.hub_groups import list_upload_hubs
 from hubfleet.overlay.plan import CurrentPlan
 from hubfleet.runtime.tasks import Signal, get_time
@@ -60,6 +61,7 @@ class Relay:
         replica_client: ReplicaClient,
         batch_barrier: BatchBarrier,
         cross_checker: CrossChecker,
+        detector: FailureDetector,
     ) -> None:
         self._context = context
         self._current_plan = current_plan
@@ -69,6 +71,7 @@ class Relay:
         self._replica_client = replica_client
         self._batch_barrier = batch_barrier
         self._cross_checker = cross_checker
+        self._detector = detector
         self._progress = transfers.progress
         self._admitted: dict[UpdateKey, Entry] = {}
         """For each key, the one input that brings it into an output."""
@@ -295,7 +298,9 @@ class Relay:
             )
             on_delivered()
         if is_root:
-            return await Upload(self._context, self._current_plan, self._transfers, vector).run(on_delivered)
+            return await Upload(
+                self._context, self._current_plan, self._transfers, self._detector, vector
+            ).run(on_delivered)
         # When nobody is left upstream, this peer is the root, and waits for the whole site instead.
         while upstream := self._routes.get_tree(group[0]).list_upstream(self._routes.get_skipped()):
             if conflicts := await self._replica_client.keep_vector(

@@ -23,8 +23,6 @@ from hubfleet.transport.progress import Progress
 
 logger = logging.getLogger(__name__)
 
-RESENT_VECTOR_SHARE = 0.5  # On average, a relay fails when half of the site's upload is done.
-
 
 class GetReplicaState(Message, frozen=True):
     update_id: str
@@ -110,19 +108,13 @@ class ReplicaClient:
 
     async def _wait_for_failure(self, replica: int) -> int:
         """Return replica once it misses two pings, or if it is in another site, once a new plan excludes it."""
-        detector, current_plan = self._detector, self._current_plan
-
-        def get_timeout() -> float:
-            return detector.compute_timeout(RESENT_VECTOR_SHARE * self._transfers.estimate_wan_seconds())
+        current_plan = self._current_plan
 
         def is_excluded() -> bool:
             return bool(current_plan.plan and has_bit(current_plan.plan.excluded_peers, replica))
 
         if self._context.is_in_site(replica):
-            while await detector.ping(
-                await detector.wait_for_suspicion(replica, get_timeout), get_timeout() / 2
-            ):
-                pass
+            await self._detector.wait_for_relay_failure(replica, self._transfers.estimate_wan_seconds)
             return replica
         await current_plan.changed.wait_until(lambda: not is_excluded())
         await current_plan.changed.wait_until(is_excluded)
@@ -158,9 +150,7 @@ class ReplicaClient:
         def needs_backup() -> bool:
             """Behind this peer's older vectors, any replica is slower than a backup that bypasses their queue."""
             return progress.needs_backup(get_time(), expected_seconds, 2 * expected_seconds) and (
-                context.is_in_site(replica)
-                or transfers.uplink_probe.has_spare_capacity([replica])
-                or not transfers.upload_count
+                context.is_in_site(replica) or not transfers.upload_count
             )
 
         async def copy_to_backup() -> tuple[int, list[UpdateKey]] | None:
@@ -183,10 +173,7 @@ class ReplicaClient:
                     return None
             except OSError as error:
                 logger.debug("peer %d is no backup: %s", others[0], error)
-            while True:  # The first copy goes on alone. The probes show whether this peer is fit for a hub.
-                if not context.is_in_site(replica):
-                    transfers.uplink_probe.has_spare_capacity([replica])
-                await asyncio.sleep(context.heartbeat_interval)
+            return await asyncio.get_running_loop().create_future()  # type: ignore[no-any-return]
 
         start_time = get_time()
         result = await run_until_first(copy_to_first(), copy_to_backup())

@@ -1,19 +1,34 @@
 """Chooses the peers that a vector goes to next, and avoids those that have just failed."""
 
+import contextlib
 from collections.abc import Callable, Collection
 
 from hubfleet.aggregation.site_tree import SiteTree
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.ranking import mix_seed, shuffle_peers
+from hubfleet.ledger.roster import PeerId
 from hubfleet.overlay.links import Links
-from hubfleet.overlay.plan import CurrentPlan
+from hubfleet.overlay.plan import CurrentPlan, Plan
 from hubfleet.runtime.tasks import get_time
+from hubfleet.transport.channel import Message, RefusedError
 
 SUSPICION_TIMEOUT_FACTOR = 10  # In failure timeouts, for a peer whose failure took a timeout to notice.
 REMOTE_REPLICA_COUNT = 3
 CACHED_TREE_COUNT = 4
 STANDBY_COUNT = 8
+
+
+class ReportSilentPeer(Message, frozen=True):
+    """Tells the coordinator not to wait for a peer of the sender's site, until that responds again."""
+
+    peer_id: PeerId
+
+
+async def send_report(context: PeerContext, plan: Plan, report: Message) -> None:
+    """A lost report costs only time."""
+    with contextlib.suppress(OSError):
+        await context.messenger.call(plan.coordinator, report, bool, may_forward=True)
 
 
 class Routes:
@@ -41,6 +56,9 @@ class Routes:
         is_slow = isinstance(error, TimeoutError) or (
             isinstance(error, ConnectionError) and now - start_time > context.heartbeat_interval
         )
+        is_new = self._suspects.get(peer_id, now) <= now and not isinstance(error, RefusedError)
+        if is_new and context.is_in_site(peer_id) and (plan := self._current_plan.plan):
+            context.tasks.spawn(send_report(context, plan, ReportSilentPeer(peer_id)))
         timeout = SUSPICION_TIMEOUT_FACTOR * context.settings.failure_timeout
         self._suspects[peer_id] = now + (timeout if is_slow else context.heartbeat_interval)
 

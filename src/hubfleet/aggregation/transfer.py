@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from typing import Any, NoReturn
 from weakref import WeakKeyDictionary, WeakSet
 
@@ -13,22 +13,23 @@ from hubfleet.aggregation.authorship import verify_signatures
 from hubfleet.aggregation.manifest import Manifest
 from hubfleet.aggregation.progress import RelayProgress
 from hubfleet.aggregation.site_tree import FAN_IN
-from hubfleet.aggregation.uplink_probe import UplinkProbe, compute_slow_upload_seconds
 from hubfleet.aggregation.vector_store import Entry, VectorKind, VectorStore
 from hubfleet.aggregation.weighted_sum import WeightedSum
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, has_bit, make_bitmap
 from hubfleet.ledger.record import UpdateKey
+from hubfleet.overlay.elevator import SLOW_ROUND_COUNT
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import ResultT, Signal, get_time, run_concurrently, run_until_first
 from hubfleet.transport.channel import Message, RefusedError
 from hubfleet.transport.messenger import Reply
 from hubfleet.transport.pacer import MAX_REQUEST_BYTES, Pacer
-from hubfleet.transport.progress import Progress, RateMeter
+from hubfleet.transport.progress import Progress
 
 LAN_WORKER_COUNT = 2
 WAN_WORKER_COUNT = 4  # Fills the pacer's window, also while a download delays the replies.
 LAN_BYTES_PER_SECOND = 125e6
+SLOW_UPLINK_FACTOR = 4
 DISK_ERROR_REASON = "this peer cannot write to its disk"
 
 
@@ -64,10 +65,6 @@ class WriteBlocks(Message, frozen=True):
     block_count: int
 
 
-class GetIntakeRate(Message, frozen=True):
-    """Answered with the bytes per second of shards that this peer has recently stored for other sites."""
-
-
 class Transfers:
     def __init__(
         self,
@@ -89,21 +86,15 @@ class Transfers:
         self.site_upload: tuple[int, float] | None = None
         """The base round and the seconds of this site's latest measured upload. It spreads in the replies to offers,
         since the root rotates, and trainers that start at different times would need several batches."""
-        self.measured_uplink_seconds = 0.0
-        """The part of such a time that the uplink has caused, and not a shard owner's downlink."""
         self.upload_count = 0
-        self.slow_shard_owners: dict[int, tuple[int, int]] = {}
-        """The shard owners that have needed a backup, each with the round and the coordinator at that time."""
         self.progress = RelayProgress(context, vector_store)
         self.copy_progress_times: WeakKeyDictionary[Entry, float] = WeakKeyDictionary()
         """When another peer last confirmed blocks of a copy of each update."""
         self.partial_copies: WeakKeyDictionary[Entry, dict[int, int]] = WeakKeyDictionary()
         """For each update whose copy to another site is unfinished, the block that each target has reached."""
-        self.sent_bytes = RateMeter(lambda: context.settings.progress_window)
+        self.sent_byte_count = 0
         """The payload that other sites have confirmed."""
-        self.uplink_probe = UplinkProbe(context, self.sent_bytes)
-        self._next_check_time = -math.inf
-        self._intake_bytes = RateMeter(lambda: context.settings.progress_window)
+        self._timely_time = self._slow_end_round = -math.inf
         self._context = context
         self._vector_store = vector_store
         self._can_write = can_write
@@ -116,7 +107,6 @@ class Transfers:
         context.messenger.serve(Offer, self._serve_offer)
         context.messenger.serve(RemovalOffer, self._serve_offer)
         context.messenger.serve(WriteBlocks, self._serve_blocks)
-        context.messenger.serve(GetIntakeRate, self._serve_intake_rate)
 
     def get_size(self, vector: WeightedSum) -> int:
         """Return the encoded size of vector, at least 1."""
@@ -144,63 +134,31 @@ class Transfers:
         """Return the time for this site's batch on the uplink, as all its peers estimate it."""
         return self.site_upload[1] if self.site_upload else self.get_stated_seconds()
 
-    def _get_slow_upload_seconds(self) -> float:
-        context = self._context
-        return compute_slow_upload_seconds(context.settings, context.member, self._vector_store.update_size)
-
-    def _measure_vector_seconds(self, start_time: float, start_bytes: int) -> float:
-        """Return the time per vector of all uploads together, since sent_bytes.total_bytes was start_bytes."""
-        byte_count = max(1, self.sent_bytes.total_bytes - start_bytes)
-        return (get_time() - start_time) * self._vector_store.update_size / byte_count
-
-    def _check_uplink(self, target: int, start_time: float, start_bytes: int) -> None:
-        """Record the rate of a slow transfer in progress, if probes show that the link of target is not the cause."""
-        now, window = get_time(), self._context.settings.progress_window
-        seconds = self._measure_vector_seconds(start_time, start_bytes)
-        limit_seconds = self._get_slow_upload_seconds()
-
-        async def record_if_confirmed() -> None:
-            if await self.uplink_probe.confirm_bottleneck(self._vector_store.update_size / seconds, target):
-                self.measured_uplink_seconds = seconds
-            self._next_check_time = get_time() + 2 * window
-
-        is_due = now >= max(self._next_check_time, start_time + min(limit_seconds, window))
-        if is_due and seconds > limit_seconds >= self.measured_uplink_seconds:
-            self._next_check_time = math.inf
-            self._context.tasks.spawn(record_if_confirmed())
+    def has_slow_uplink(self) -> bool:
+        """Return whether the uplink is too slow for a hub. See _monitor_uplink."""
+        return self._context.ledger.round < self._slow_end_round
 
     @contextmanager
-    def _measure_request(
-        self, target: int, byte_count: int, start_time: float, start_bytes: int
-    ) -> Iterator[None]:
-        """Enclose a request with byte_count of payload, and check the uplink when it ends or is overdue.
+    def _monitor_uplink(self) -> Iterator[None]:
+        """Enclose a transfer to another site. The uplink is slow from its deadline on, unless another has met its own.
 
-        A request that was sized for a fast link can take many rounds once the link is slow.
-        The check of an overdue request counts its payload as sent.
+        The verdict lasts for SLOW_ROUND_COUNT rounds after the transfer, or until a transfer meets its deadline.
         """
-        if self._context.is_in_site(target):
-            yield
-            return
-        delay = min(self._get_slow_upload_seconds(), self._context.settings.progress_window)
-        timer = asyncio.get_running_loop().call_later(
-            delay, self._check_uplink, target, start_time, start_bytes - byte_count
-        )
+        context, start_time = self._context, get_time()
+        timeout = max(context.settings.collect_timeout, SLOW_UPLINK_FACTOR * self.get_stated_seconds())
+
+        def mark_slow() -> None:
+            if self._timely_time < start_time:
+                self._slow_end_round = math.inf
+
+        timer = asyncio.get_running_loop().call_later(timeout, mark_slow)
         try:
             yield
+            if get_time() < start_time + timeout:
+                self._timely_time, self._slow_end_round = get_time(), 0
         finally:
             timer.cancel()
-        self.sent_bytes.add_bytes(byte_count, get_time())
-        self._check_uplink(target, start_time, start_bytes)
-
-    def has_measured_slow_uplink(self) -> bool:
-        """Return has_slow_uplink, but only on the evidence of transfers to two other sites."""
-        return self.measured_uplink_seconds > self._get_slow_upload_seconds()
-
-    def has_slow_uplink(self) -> bool:
-        """Return whether the uplink is too slow for a hub."""
-        limit_seconds = self._get_slow_upload_seconds()
-        is_slow_now = self.uplink_probe.get_saturated_rate() * limit_seconds < self._vector_store.update_size
-        return is_slow_now or self.has_measured_slow_uplink()
+            self._slow_end_round = min(self._slow_end_round, context.ledger.round + SLOW_ROUND_COUNT)
 
     async def push_vector(
         self,
@@ -220,15 +178,11 @@ class Transfers:
 
         reply = await self._send_offer(vector, target, kind, may_forward)
         if not (reply.is_complete or reply.conflicts):
-            start_time, start_bytes = get_time(), self.sent_bytes.total_bytes
+            chunks = [*self.chunk_layout.chunks]
             if not await self._send_chunks(
-                vector, target, kind, [*self.chunk_layout.chunks], confirm_chunks, reply, pacer, may_forward
+                vector, target, kind, chunks, confirm_chunks, reply, pacer, may_forward
             ):
                 raise RefusedError(f"peer {target} lost blocks that it had received")
-            is_whole = self.sent_bytes.total_bytes - start_bytes >= self.get_size(vector)
-            if is_whole and not self._context.is_in_site(target):  # The uplink has at least this rate.
-                seconds = self._measure_vector_seconds(start_time, start_bytes)
-                self.measured_uplink_seconds = min(self.measured_uplink_seconds, seconds)
         if kind == VectorKind.UPDATE:
             self.partial_copies.pop(vector.terms[0][1], None)
         return list(reply.conflicts)
@@ -285,7 +239,6 @@ class Transfers:
             present >>= 1  # The response to the last block waits until target has stored the vector.
 
         order = manifest.base_round  # The oldest vector goes first.
-        start_time, start_bytes = get_time(), self.sent_bytes.total_bytes
 
         async def send_run(run_chunks: range) -> bool:
             is_stored, data, run = False, None, chunk_layout.get_blocks(run_chunks)
@@ -296,10 +249,10 @@ class Transfers:
                 start = chunk_layout.get_offset(blocks) - chunk_layout.get_offset(run)
                 payload = data[start : start + chunk_layout.get_size(blocks)]
                 request = WriteBlocks(manifest.id, kind, blocks.start, len(blocks))
-                with self._measure_request(target, len(payload), start_time, start_bytes):
-                    is_stored |= await engine.send_payload(
-                        pacer, target, request, bool, payload, may_forward=may_forward, order=order
-                    )
+                is_stored |= await engine.send_payload(
+                    pacer, target, request, bool, payload, may_forward=may_forward, order=order
+                )
+                self.sent_byte_count += 0 if context.is_in_site(target) else len(payload)
                 if kind == VectorKind.UPDATE:
                     self.copy_progress_times[entry := vector.terms[0][1]] = get_time()
                     if not context.is_in_site(target):
@@ -319,7 +272,8 @@ class Transfers:
         # The shards of a batch share the workers, so that a frozen hub cannot fill the window.
         worker_count = LAN_WORKER_COUNT if context.is_in_site(target) else WAN_WORKER_COUNT
         worker_count = math.ceil(worker_count * len(chunks) / len(chunk_layout.chunks))
-        return any(await run_concurrently([run_worker() for _ in range(worker_count)]))
+        with nullcontext() if context.is_in_site(target) or not chunks else self._monitor_uplink():
+            return any(await run_concurrently([run_worker() for _ in range(worker_count)]))
 
     async def _send_offer(
         self, vector: WeightedSum, target: int, kind: VectorKind, may_forward: bool
@@ -448,14 +402,9 @@ class Transfers:
 
         async def store_blocks() -> bool:
             await self._vector_store.write(entry, blocks, [payload])
-            if request.kind == VectorKind.SHARD and not self._context.is_in_site(sender):
-                self._intake_bytes.add_bytes(len(payload), get_time())
             return await self._vector_store.is_stored(entry)
 
         return await self._run_while_writable(store_blocks()), b""
-
-    async def _serve_intake_rate(self, sender: int, request: GetIntakeRate, payload: Buffer) -> Reply:
-        return self._intake_bytes.get_rate(get_time()), b""
 
     async def _run_while_writable(self, coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
         """Keepalives would make a sender wait for minutes on a write that hangs."""

@@ -2,12 +2,14 @@
 
 The shard owners are the hubs at the start of the upload, and they stay when the hubs rotate or the coordinator changes.
 A chunk crosses the uplink again only if a plan excludes its shard owner.
+
+Each shard has a deadline. An overdue hub is reported to the coordinator, which replaces it if many sites agree.
+An overdue former hub loses its unconfirmed chunks to the current hubs.
 """
 
 import asyncio
 import contextlib
 import logging
-import math
 from collections.abc import Callable, Iterable, Sequence
 from typing import NoReturn
 
@@ -15,47 +17,67 @@ import msgspec
 
 from hubfleet.aggregation.admission import Submit
 from hubfleet.aggregation.manifest import encode_shard_map
+from hubfleet.aggregation.progress import MAX_PLAN_AGE_HEARTBEATS
+from hubfleet.aggregation.routes import send_report
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.aggregation.vector_store import CHECKSUM_ERROR_REASON
 from hubfleet.aggregation.weighted_sum import WeightedSum
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.record import UpdateKey
-from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
+from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS, PeerId
+from hubfleet.overlay.failure_detector import FailureDetector
 from hubfleet.overlay.hub_groups import list_upload_hubs, select_verifier
 from hubfleet.overlay.plan import CurrentPlan, Plan, split_chunks
 from hubfleet.runtime.tasks import Signal, get_time, run_until_first
+from hubfleet.transport.channel import Message
 from hubfleet.transport.progress import Progress
 
 logger = logging.getLogger(__name__)
 
 RETRY_HEARTBEATS = 0.25
+DEADLINE_FACTOR = (
+    3  # Of the median shard's duration. An uplink that sends the shards in turn needs twice that.
+)
+
+
+class ReportSlowHub(Message, frozen=True):
+    """Tells the coordinator that the sender's shard for hub has missed its deadline."""
+
+    hub: PeerId
+    site_count: int
+    """Of the sites that upload to hub."""
 
 
 class Upload:
     def __init__(
-        self, context: PeerContext, current_plan: CurrentPlan, transfers: Transfers, vector: WeightedSum
+        self,
+        context: PeerContext,
+        current_plan: CurrentPlan,
+        transfers: Transfers,
+        detector: FailureDetector,
+        vector: WeightedSum,
     ) -> None:
         self._context = context
         self._current_plan = current_plan
         self._transfers = transfers
+        self._detector = detector
         self._vector = vector
         self._shard_owners: list[int] = []
         """The shard owner of each chunk."""
         self._unconfirmed: set[int] = set()
         self._senders: dict[int, tuple[asyncio.Task[None], Progress]] = {}
         """For each shard owner, the task that sends its chunks."""
-        self._slow_shard_owners: set[int] = set()
+        self._reported_hubs: set[tuple[int, int]] = set()
+        """Each with the id of the plan at that time."""
+        self._deadline_factor = 1
+        """Doubles with each move off an overdue former hub, since the cause may be this site's uplink."""
         self._failing_owners: set[int] = set()
         """Those whose latest request has failed."""
-        self._failed_owners: set[int] = set()
-        """Those for which any request has failed."""
         self._is_link_bound = False
         """Whether the duration of the upload measures the uplink: no shard owner has failed or left it idle."""
         self._last_submission: tuple[Submit, int, float] | None = None
         """With its round, and the time at which the shard owners had confirmed every chunk."""
-        self._expected_seconds = 0.0
-        self._busy_time = get_time()
         self._changed = Signal()
 
     async def run(self, on_delivered: Callable[[], None]) -> list[UpdateKey]:
@@ -143,10 +165,10 @@ class Upload:
         context, transfers, manifest = self._context, self._transfers, self._vector.manifest
         is_from_site = context.is_in_site(manifest.updates[0].peer)
         while True:
-            sent_bytes, unconfirmed_count = transfers.sent_bytes.total_bytes, len(self._unconfirmed)
+            sent_bytes, unconfirmed_count = transfers.sent_byte_count, len(self._unconfirmed)
             await asyncio.sleep(context.heartbeat_interval)
             is_queued = (
-                context.transfer_engine.wan_uplink.has_queue and transfers.sent_bytes.total_bytes > sent_bytes
+                context.transfer_engine.wan_uplink.has_queue and transfers.sent_byte_count > sent_bytes
             )
             # One request can outlast the senders' stall timeout, and only those of other sites have a faster path.
             receivers = context.messenger.list_receiving_peers(get_time() - context.heartbeat_interval)
@@ -180,9 +202,7 @@ class Upload:
         context, chunks = self._context, self._transfers.chunk_layout.chunks
         start_time, self._unconfirmed = get_time(), set(chunks)
         self._is_link_bound = not self._shard_owners
-        best_seconds, start_bytes = math.inf, self._transfers.sent_bytes.total_bytes
         while True:
-            best_seconds = min(best_seconds, self._extrapolate_duration(start_time))
             for task, _ in self._senders.values():
                 if task.done():
                     task.result()
@@ -194,99 +214,57 @@ class Upload:
                 if not self._unconfirmed:
                     break
                 self._start_senders()
-            await self._changed.wait(context.heartbeat_interval / 2)
-        if self._is_link_bound and best_seconds < math.inf:
-            # Other batches of this peer have shared the uplink.
-            sent_bytes = max(1, self._transfers.sent_bytes.total_bytes - start_bytes)
-            vector_count = sent_bytes / self._transfers.get_size(self._vector)
-            best_seconds = min(best_seconds, (get_time() - start_time) / vector_count)
-            self._record_duration(self._extrapolate_duration(start_time), best_seconds)
+            await self._changed.wait(context.heartbeat_interval / 4)
+        remote_count = sum(not context.is_in_site(owner) for owner in self._shard_owners)
+        if self._is_link_bound and remote_count:
+            self._transfers.measured_wan_seconds = seconds = (
+                (get_time() - start_time) * len(chunks) / remote_count
+            )
+            self._transfers.record_site_upload(self._vector.manifest.base_round, seconds)
         return plan
 
-    def _extrapolate_duration(self, start_time: float) -> float:
-        """Return the time for a whole vector at the mean rate at which other sites have confirmed chunks."""
-        count = sum(
-            index not in self._unconfirmed and not self._context.is_in_site(owner)
-            for index, owner in enumerate(self._shard_owners)
-        )
-        return (get_time() - start_time) * len(self._shard_owners) / count if count else math.inf
-
-    def _record_duration(self, seconds: float, best_seconds: float) -> None:
-        """The uplink has at least its best rate. With one remote site, the slow link may be that site's."""
-        context, transfers = self._context, self._transfers
-        sites = {context.roster.all_by_id[owner].site for owner in self._shard_owners} - {context.member.site}
-        transfers.measured_wan_seconds = seconds
-        transfers.record_site_upload(self._vector.manifest.base_round, seconds)
-        if len(sites) > 1 or best_seconds < transfers.measured_uplink_seconds:
-            transfers.measured_uplink_seconds = best_seconds
-
     def _move_chunks(self, plan: Plan, planned_hubs: list[int]) -> None:
-        """Give all chunks of an excluded shard owner, and the unconfirmed ones of a slow shard owner, to other hubs."""
-        slow_shard_owners, has_idle_link = self._find_slow_shard_owners(plan)
-        # While this link is busy, a move would only leave the same chunks to the hubs' links.
-        usable = [hub for hub in plan.hubs if hub not in self._slow_shard_owners] if has_idle_link else []
+        """Give the hubs all chunks of an excluded shard owner, and the unconfirmed ones of an overdue former hub."""
+        overdue_owners = self._list_overdue_owners(plan)
+        self._deadline_factor *= 1 if set(overdue_owners).issubset(plan.hubs) else 2
+        for owner in overdue_owners:
+            if owner in plan.hubs and (owner, plan.id) not in self._reported_hubs:
+                self._reported_hubs.add((owner, plan.id))
+                site_count = len(self._context.roster.by_site) * len(self._list_hubs(plan)) // len(plan.hubs)
+                self._context.tasks.spawn(send_report(self._context, plan, ReportSlowHub(owner, site_count)))
         for index, owner in enumerate(self._shard_owners):
-            if has_bit(plan.excluded_peers, owner) or (
-                owner in slow_shard_owners and index in self._unconfirmed
-            ):
-                is_usable = planned_hubs[index] in usable or not usable
-                self._shard_owners[index] = planned_hubs[index] if is_usable else usable[owner % len(usable)]
+            is_overdue = owner in overdue_owners and owner not in plan.hubs and index in self._unconfirmed
+            if has_bit(plan.excluded_peers, owner) or is_overdue:
+                self._shard_owners[index] = planned_hubs[index]
                 self._unconfirmed.add(index)
-                self._last_submission = None
-                self._is_link_bound &= owner in slow_shard_owners and not has_idle_link
+                self._last_submission, self._is_link_bound = None, False
         for owner, (task, _) in list(self._senders.items()):
             if not task.done() and not self._list_unconfirmed(owner):
                 task.cancel()
                 del self._senders[owner]
 
-    def _find_slow_shard_owners(self, plan: Plan) -> tuple[list[int], bool]:
-        """Apply the progress rule. Also return whether the uplink is idle after a finished shard, or carries none.
-
-        An owner that still answers is left or reported only if a probe has shown that the uplink is not the bottleneck.
-        """
+    def _list_overdue_owners(self, plan: Plan) -> list[int]:
+        """The other shards show what the uplink can do, and the stated rates what a correct hub may need."""
         context, transfers, now = self._context, self._transfers, get_time()
-        remote = [item for owner, (_, item) in self._senders.items() if not context.is_in_site(owner)]
-        if context.transfer_engine.wan_uplink.has_queue or all(item.remaining_count for item in remote):
-            self._busy_time = now
-        is_last_shard = now - self._busy_time > context.settings.progress_window
-        expected_seconds = max(self._expected_seconds, 2 * self._estimate_seconds(plan))
-        # Requests that advance do not time out, so a shard owner whose chunks outlast the window counts as failed.
-        window = context.settings.progress_window
-        stalled = {
-            key for key, (_, item) in self._senders.items() if item.estimate_chunk_seconds(now) > window
-        }
-        suspects = self._list_overdue_owners(
-            self._failed_owners | stalled, 0.0 if is_last_shard else expected_seconds
+        remote = {owner: item for owner, (_, item) in self._senders.items() if not context.is_in_site(owner)}
+        if now - self._current_plan.publish_time > MAX_PLAN_AGE_HEARTBEATS * context.heartbeat_interval:
+            return []  # This site's link may be down.
+        size = transfers.get_size(self._vector)
+        stated_seconds = max(
+            transfers.estimate_wan_seconds(), context.roster.estimate_intake_seconds(plan.hubs, size)
         )
-        if not (suspects and transfers.uplink_probe.has_spare_capacity(suspects)):
-            # No plan excludes a former hub that has failed before the batch was submitted.
-            return self._list_overdue_owners(self._failing_owners.difference(plan.hubs), math.inf), False
-        for owner in suspects:
-            end_time = now + self._senders[owner][1].estimate_remaining_seconds(now)
-            if is_last_shard or end_time > self._current_plan.deadline:
-                self._slow_shard_owners.add(owner)
-                transfers.slow_shard_owners[owner] = plan.round, plan.coordinator
-        if self._slow_shard_owners and not is_last_shard:  # Their replacements may be as slow.
-            self._expected_seconds = min((item.estimate_duration(now) for item in remote), default=0.0)
-        # If every shard owner outside the site stalls, no shard is ever finished.
-        return suspects, is_last_shard or not transfers.sent_bytes.get_rate(now)
-
-    def _list_overdue_owners(self, failed: set[int], expected_seconds: float) -> list[int]:
-        """expected_seconds does not apply to the shard owners in failed."""
-        return [
-            owner
-            for owner, (_, item) in self._senders.items()
-            if item.needs_backup(get_time(), 0.0 if owner in failed else expected_seconds, 0.0)
-        ]
-
-    def _estimate_seconds(self, plan: Plan) -> float:
-        context, transfers = self._context, self._transfers
-        if context.member.uplink_mbit is None and transfers.measured_wan_seconds is None:
-            return context.settings.collect_timeout / 2
-        return max(
-            transfers.estimate_wan_seconds(),
-            context.roster.estimate_intake_seconds(plan.hubs, transfers.get_size(self._vector)),
-        )
+        overdue_owners = []
+        for owner, (_, progress) in self._senders.items():
+            durations = sorted(item.duration for other, item in remote.items() if other != owner)
+            median_seconds = durations[(len(durations) - 1) // 2] if durations else stated_seconds
+            timeout = max(DEADLINE_FACTOR * median_seconds, stated_seconds) + 2 * self._detector.hub_timeout
+            if owner in self._failing_owners and owner not in plan.hubs:
+                timeout = (
+                    context.settings.progress_window
+                )  # No plan excludes it before the batch is submitted.
+            if progress.remaining_count and now - progress.start_time > self._deadline_factor * timeout:
+                overdue_owners.append(owner)
+        return overdue_owners
 
     def _list_unconfirmed(self, owner: int) -> list[int]:
         return sorted(index for index in self._unconfirmed if self._shard_owners[index] == owner)
@@ -325,7 +303,6 @@ class Upload:
                 logger.debug("peer %d does not take a shard: %s", owner, error)
                 self._last_submission = None
                 self._failing_owners.add(owner)
-                self._failed_owners.add(owner)
                 mismatch_count += str(error) == CHECKSUM_ERROR_REASON
                 # One mismatch may be this peer's fault, and so may a mismatch at every hub.
                 if mismatch_count > 1 and any(not item.remaining_count for _, item in self._senders.values()):

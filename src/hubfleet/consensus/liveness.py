@@ -51,8 +51,8 @@ class LivenessTracker:
         """Bitmap of the peers that have responded since the latest liveness check began."""
         self.full = 0
         """Bitmap of the peers whose latest response has Flag.FULL."""
-        self.quarantined = self.pending = self.uploading = self.current = self.training = 0
-        """Likewise for Flag.QUARANTINED, Flag.PENDING, Flag.UPLOADING, Flag.CURRENT and Flag.TRAINING."""
+        self.quarantined = self.pending = self.current = self.training = 0
+        """Likewise for Flag.QUARANTINED, Flag.PENDING, Flag.CURRENT and Flag.TRAINING."""
         self._live_peers = FreshSet(timeout)
         self._promised = FreshSet(timeout)
         self._accepting = FreshSet(timeout)
@@ -83,7 +83,6 @@ class LivenessTracker:
         self.current = merge_flag(self.current, Flag.CURRENT)
         self.training = merge_flag(self.training, Flag.TRAINING)
         self.pending = merge_flag(self.pending, Flag.PENDING)
-        self.uploading = merge_flag(self.uploading, Flag.UPLOADING)
         return promised
 
     def start_check(self) -> None:
@@ -92,6 +91,11 @@ class LivenessTracker:
     def expire_unchecked_peers(self) -> None:
         """Count only checked_peers as live, until the others respond."""
         self._live_peers.retain(self.checked_peers)
+
+    def clear_contribution(self, peer_id: int) -> None:
+        """Expect no update from peer_id, until its next response."""
+        self._contributing &= ~(1 << peer_id)
+        self.pending &= ~(1 << peer_id)
 
     def add_live_peer(self, peer_id: int, now: float) -> None:
         """Record a sign of life that carries no flags."""

@@ -25,7 +25,6 @@ class Flag(enum.IntEnum):
     FULL = 16  # Its disk has space for a vote, but for no further archive copy (rule S9).
     QUARANTINED = 32  # It has just computed or read wrongly, or had no space for a vector.
     PENDING = 64  # It has an own update that is not settled.
-    UPLOADING = 128  # It sends an unsettled batch to the hubs, or has sent one.
     ACCEPTING = 256  # It can vote in this ballot, although its promise may not be durable yet.
     CURRENT = 512  # One of its pending updates has the latest round as its base.
     TRAINING = 1024  # It trains on the latest round, in time for the close, while an older update is pending.
@@ -137,11 +136,6 @@ class HeartbeatResponse(Message, frozen=True):
     is_awaited: bool = False
     """A fenced peer can report nothing until this round commits, so it must close soon (promise P4)."""
     notices: tuple[Notice, ...] = ()
-    slow_shard_owners: tuple[tuple[PeerId, PeerId], ...] = ()
-    """Each uploading peer, with a shard owner that needs a backup by the progress rule.
-
-    A peer that names itself has measured that its site's uplink is too slow for a hub.
-    """
     faulty_peers: tuple[PeerId, ...] = ()
     """Peers that a responding peer has recently found to compute or read wrongly."""
     candidate_progress: CandidateProgress | None = None
@@ -165,7 +159,6 @@ def merge_responses(first: HeartbeatResponse, second: HeartbeatResponse) -> Hear
         first.archived_rounds + second.archived_rounds,
         first.is_awaited or second.is_awaited,
         first.notices + second.notices,
-        first.slow_shard_owners + second.slow_shard_owners,
         first.faulty_peers + second.faulty_peers,
         merge_progress(first.candidate_progress, second.candidate_progress),
         first.has_pending_fence or second.has_pending_fence,

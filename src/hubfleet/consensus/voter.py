@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 
 from hubfleet.consensus.catch_up import StartupCatchUp
 from hubfleet.consensus.follower import Follower
@@ -20,7 +20,7 @@ from hubfleet.store.round_store import RoundStore
 
 def _get_urgent_fields(response: HeartbeatResponse) -> tuple[object, ...]:
     """Return the fields whose change triggers a response before the next heartbeat."""
-    entries = [entry & ~(Flag.PENDING | Flag.UPLOADING | Flag.CURRENT) for entry in response.entries]
+    entries = [entry & ~(Flag.PENDING | Flag.CURRENT) for entry in response.entries]
     replicas = response.candidate_progress.replicas if response.candidate_progress else ()
     ballots = response.round, response.ballot, response.higher_ballot
     return ballots, entries, replicas, response.archived_rounds, response.faulty_peers
@@ -41,9 +41,6 @@ class Voter:
         list_archived_rounds: Callable[[], tuple[int, ...]],
         lacks_vector_space: Callable[[], bool],
         list_pending_rounds: Callable[[], list[int]],
-        is_uploading: Callable[[], bool],
-        slow_shard_owners: Mapping[int, tuple[int, int]],
-        has_slow_uplink: Callable[[], bool],
     ) -> None:
         self.get_contribution_flags: Callable[[], int] = lambda: 0
         self.list_notices: Callable[[], tuple[Notice, ...]] = lambda: ()
@@ -58,9 +55,6 @@ class Voter:
         self._lacks_vector_space = lacks_vector_space
         self._list_archived_rounds = list_archived_rounds
         self._list_pending_rounds = list_pending_rounds
-        self._is_uploading = is_uploading
-        self._slow_shard_owners = slow_shard_owners
-        self._has_slow_uplink = has_slow_uplink
         self._durable_acceptor = Acceptor(0)
         """The only acceptor state that a response may show: durable, and past the vote_delay of rule S8."""
         self._last_response: HeartbeatResponse | None = None
@@ -187,7 +181,6 @@ class Voter:
             | (self.get_contribution_flags() if is_healthy else 0)
             | Flag.PENDING * (is_healthy and bool(self._list_pending_rounds()))
             | Flag.CURRENT * (is_healthy and heartbeat.round - 1 in self._list_pending_rounds())
-            | Flag.UPLOADING * self._is_uploading()
             | Flag.ACCEPTING * self._may_accept(heartbeat)
             | Flag.PROMISED * has_promised
             | Flag.VOTED * (has_promised and self._has_voted(heartbeat))
@@ -205,23 +198,11 @@ class Voter:
             archived_rounds=self._list_archived_rounds(),
             is_awaited=self._state.fence is not None and self._state.fence.highest_round == heartbeat.round,
             notices=self.list_notices(),
-            slow_shard_owners=self._list_slow_shard_owners(heartbeat),
             faulty_peers=self._context.faults.list_faulty_peers(),
             candidate_progress=self._disseminator.get_candidate_progress() if heartbeat.candidate else None,
             has_pending_fence=self._has_pending_fence(heartbeat),
             commit_milliseconds=math.floor(1000 * max(0.0, get_time() - self._follower.commit_time)),
         )
-
-    def _list_slow_shard_owners(self, heartbeat: Heartbeat) -> tuple[tuple[int, int], ...]:
-        own_id = self._context.peer_id
-        shard_owners = [
-            shard_owner
-            for shard_owner, plan in self._slow_shard_owners.items()
-            if shard_owner != own_id and plan == (heartbeat.round, heartbeat.coordinator)
-        ]
-        if self._has_slow_uplink():
-            shard_owners.append(own_id)
-        return tuple((own_id, shard_owner) for shard_owner in shard_owners)
 
     def _has_pending_fence(self, heartbeat: Heartbeat) -> bool:
         fence = self._state.fence

@@ -1,7 +1,6 @@
 """Runs the state machine of one ballot: passes it the messages and the time, and carries out its actions."""
 
 import asyncio
-import contextlib
 import logging
 import math
 
@@ -9,7 +8,6 @@ import msgspec
 
 from hubfleet.aggregation.admission import Submit, SubmitVerified, Verdict
 from hubfleet.aggregation.reduction import ReadInputs, RoundInputs, Shard
-from hubfleet.aggregation.transfer import GetIntakeRate
 from hubfleet.components import PeerComponents
 from hubfleet.consensus.messages import Condition, Heartbeat, HeartbeatResponse, Notice
 from hubfleet.consensus.paxos import Ballot
@@ -93,7 +91,6 @@ class Coordinator:
         monitors = [
             context.tasks.spawn(components.elevator.monitor_event_loop()),
             context.tasks.spawn(hub_monitor.run(self._previous)),
-            context.tasks.spawn(self._monitor_hubs()),
         ]
         if self._previous and self._previous.candidate:
             monitors.append(context.tasks.spawn(self._fetch_inputs(self._previous.candidate)))
@@ -160,20 +157,6 @@ class Coordinator:
             return None
         self.round.liveness.add_live_peer(hub, get_time())
         return inputs
-
-    async def _monitor_hubs(self) -> None:
-        while True:
-            await asyncio.sleep(self._context.heartbeat_interval / 2)
-            for hub in self.round.assignment.list_reported_hubs():
-                self._context.tasks.spawn(self._query_intake_rate(hub))
-
-    async def _query_intake_rate(self, hub: int) -> None:
-        """A hub that cannot answer counts as receiving nothing."""
-        rate = 0.0
-        with contextlib.suppress(OSError):
-            rate, _ = await self._context.messenger.call(hub, GetIntakeRate(), float, may_forward=True)
-        self.round.assignment.add_intake_rate(hub, rate)
-        self.changed.notify()
 
     async def _fetch_inputs(self, candidate: CandidateDelta) -> None:
         """The hubs' uplinks may be full of that candidate delta, so one timeout does not show that it is lost."""

@@ -6,13 +6,14 @@ from collections.abc import Callable
 from functools import cached_property
 from typing import TypeAlias
 
-from hubfleet.aggregation.uplink_probe import compute_slow_upload_seconds
 from hubfleet.consensus.liveness import LivenessTracker
 from hubfleet.consensus.messages import Heartbeat
 from hubfleet.coordinator.round_timing import RoundTiming
 from hubfleet.ledger.bitmap import decode_bitmap, has_bit, make_bitmap
 
 logger = logging.getLogger(__name__)
+
+REPORTING_SHARE = 0.25  # Of the sites. Those with slow uplinks report late.
 
 ExtendHubs: TypeAlias = Callable[[list[int], int], list[int]]
 """Returns the given hubs, followed by the election's best peers of a bitmap, up to the hub count."""
@@ -42,10 +43,7 @@ class HubAssignment:
         self._replaced_hubs = 0
         """They do not return in this ballot, since each replacement postpones the close."""
         self._reporting_sites: defaultdict[int, set[str]] = defaultdict(set)
-        self._slow_uplink_peers = 0
-        """The peers of the sites that have reported their own uplink as too slow for a hub."""
-        self._intake_rates: dict[int, float] = {}
-        """In bytes per second, of the hubs in _reporting_sites."""
+        self._timing = timing
         self._roster = timing.ledger.roster
         self._settings = timing.settings
         self._expected_peers = timing.ledger.expected_peers
@@ -79,67 +77,19 @@ class HubAssignment:
     def mark_slow(self, peer_id: int) -> None:
         self.slow_peers |= self.get_site_peers(peer_id)
 
-    def add_slow_report(self, sender: int, shard_owner: int) -> None:
-        if sender not in self._roster.by_id:
+    def add_slow_report(self, sender: int, hub: int, site_count: int, now: float) -> None:
+        """Mark hub as slow once enough sites have reported it, unless its replacement has a much slower link."""
+        if sender not in self._roster.by_id or hub not in self.hubs or has_bit(self.slow_peers, hub):
             return
-        if sender == shard_owner:
-            if not has_bit(self._slow_uplink_peers, sender):
-                self._slow_uplink_peers |= make_bitmap(self._roster.by_site[self._roster.by_id[sender].site])
-        elif shard_owner in self.hubs:
-            self._reporting_sites[shard_owner].add(self._roster.by_id[sender].site)
-
-    def list_reported_hubs(self) -> list[int]:
-        return [
-            hub for hub in self.hubs if hub in self._reporting_sites and not has_bit(self.slow_peers, hub)
-        ]
-
-    def add_intake_rate(self, hub: int, bytes_per_second: float) -> None:
-        """The highest rate counts, since the senders leave a hub that they have reported."""
-        self._intake_rates[hub] = max(bytes_per_second, self._intake_rates.get(hub, 0.0))
-
-    def mark_slow_receivers(self, timing: RoundTiming, now: float) -> None:
-        """Mark each hub that most uploading sites report, if a replacement would end the round much sooner.
-
-        A hub that receives at the rate of its link is also reported, when the sites have a backlog.
-        """
-        factor = 2 ** (self.backup_count + 1)
-        for hub in filter(self._intake_rates.__contains__, self.list_reported_hubs()):
-            uploading = self._liveness.uploading & self._liveness.get_live_peers(now)
-            site_count = sum(bool(peers & uploading) for peers in self._site_bitmaps)
-            if len(self._reporting_sites[hub]) <= max(1, site_count / 2):
-                continue
-            if not (hubs := self.replace_hubs(self.get_site_peers(hub) | self.slow_peers, now)):
-                continue
-            intake_bytes = len(self._site_bitmaps) * timing.vector_size / len(self.hubs)
-            if intake_bytes > self._intake_rates[hub] * factor * timing.estimate_replacement_seconds(hubs):
-                logger.warning(
-                    "hub %s needs a backup, since it receives too slowly", self._roster.get_name(hub)
-                )
-                self.mark_slow(hub)
-
-    def mark_slow_uplink(self, timing: RoundTiming, now: float) -> int:
-        """Mark a hub of this or the last round whose site reports a slow uplink. Return its bit, or 0.
-
-        Uploads in progress fill both, and the round would depend on their export. The other sites must be a quorum,
-        and the last dissemination must have been fast. Every uplink may have slowed down since, so this can only be
-        the first backup of a round.
-        """
-        shard_owners = (*self.hubs, *timing.ledger.record.body.hubs)
-        slow_hub = next((hub for hub in shard_owners if has_bit(self._slow_uplink_peers, hub)), None)
-        if slow_hub is None or self.slow_peers:
-            return 0
-        has_fast_quorum = self._roster.is_quorum(self.get_candidates(now) & ~self._slow_uplink_peers)
-        if not has_fast_quorum or not (hubs := self.replace_hubs(self._slow_uplink_peers, now)):
-            return 0
-        member = self._roster.by_id[slow_hub]
-        upload_seconds = compute_slow_upload_seconds(self._settings, member, timing.vector_size)
-        if 2 * timing.estimate_dissemination_seconds(hubs) >= max(
-            upload_seconds, self._settings.progress_window
+        self._reporting_sites[hub].add(self._roster.by_id[sender].site)
+        if len(self._reporting_sites[hub]) < max(2, REPORTING_SHARE * site_count):
+            return
+        timing, hubs = self._timing, self.replace_hubs(self.get_site_peers(hub) | self.slow_peers, now)
+        if hubs and timing.estimate_replacement_seconds(hubs) <= 2 * timing.estimate_replacement_seconds(
+            self.hubs
         ):
-            return 0
-        logger.warning("hub %s needs a backup, since its uplink is too slow", member.name)
-        self.mark_slow(slow_hub)
-        return 1 << slow_hub
+            logger.warning("hub %s needs a backup, since it receives too slowly", self._roster.get_name(hub))
+            self.mark_slow(hub)
 
     def is_liveness_check_over(self, now: float) -> bool:
         """Return whether the live peers of the last record have all responded, or have had time to."""
@@ -179,8 +129,6 @@ class HubAssignment:
         if len(kept) == len(self.hubs):
             return kept
         candidates = self.get_candidates(now) & ~peers & ~self._replaced_hubs
-        if self._roster.is_quorum(candidates & ~self._slow_uplink_peers):
-            candidates &= ~self._slow_uplink_peers
         added = self._extend_hubs(kept, candidates)[len(kept) :]
         return [hub if hub in kept else added.pop(0) for hub in self.hubs if hub in kept or added]
 

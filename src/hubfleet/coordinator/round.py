@@ -189,8 +189,6 @@ class Round:
             self._timing.open_time = min(self._timing.open_time, now - response.open_milliseconds / 1000)
             commit_time = now - response.commit_milliseconds / 1000
             self._timing.commit_time = min(self._timing.commit_time, commit_time)
-        for sender, shard_owner in response.slow_shard_owners:
-            self.assignment.add_slow_report(sender, shard_owner)
         if response.candidate_progress:
             self._add_candidate_progress(response.candidate_progress, now)
         if new_voters := select_flagged(response.entries, Flag.VOTED) & ~self.voters:
@@ -429,9 +427,6 @@ class Round:
                 workers = make_bitmap(
                     hub for hub, item in self._shard_progress.items() if item.remaining_count
                 )
-        assignment.mark_slow_receivers(timing, now)
-        if self.phase == Phase.COLLECT or (self.phase == Phase.REDUCE and self._input_ids):
-            workers |= assignment.mark_slow_uplink(timing, now)
         for hub in self._list_stragglers(estimated_seconds, now):
             if former_hubs := self._get_awaited_former_hubs(hub):
                 # A replacement would wait for them too. The hub is judged once it holds its whole shard.

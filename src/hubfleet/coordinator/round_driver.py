@@ -5,7 +5,9 @@ import logging
 import math
 
 from hubfleet.aggregation.admission import SubmitVerified
+from hubfleet.aggregation.routes import ReportSilentPeer
 from hubfleet.aggregation.submission import SubmissionVerifier
+from hubfleet.aggregation.upload import ReportSlowHub
 from hubfleet.components import PeerComponents
 from hubfleet.consensus.messages import Heartbeat, HeartbeatResponse
 from hubfleet.coordinator.coordinator import Coordinator
@@ -54,6 +56,8 @@ class RoundDriver:
         context.ledger_changed.subscribe(self._on_ledger_changed)
         SubmissionVerifier(context, components.current_plan)
         context.messenger.serve(SubmitVerified, self._serve_submit)
+        context.messenger.serve(ReportSlowHub, self._serve_slow_hub)
+        context.messenger.serve(ReportSilentPeer, self._serve_silent_peer)
         context.messenger.serve(ReportLostUpdate, self._serve_lost_update)
         context.messenger.serve(ProposeChange, self._serve_change)
 
@@ -237,6 +241,18 @@ class RoundDriver:
 
     async def _serve_submit(self, sender: int, request: SubmitVerified, payload: Buffer) -> Reply:
         return self._require_coordinator().on_submit(sender, request), b""
+
+    async def _serve_slow_hub(self, sender: int, request: ReportSlowHub, payload: Buffer) -> Reply:
+        self._require_coordinator().round.assignment.add_slow_report(
+            sender, request.hub, request.site_count, get_time()
+        )
+        self._wake_coordinator()
+        return True, b""
+
+    async def _serve_silent_peer(self, sender: int, request: ReportSilentPeer, payload: Buffer) -> Reply:
+        self._require_coordinator().round.liveness.clear_contribution(request.peer_id)
+        self._wake_coordinator()
+        return True, b""
 
     async def _serve_lost_update(self, sender: int, request: ReportLostUpdate, payload: Buffer) -> Reply:
         # The sample count is lost with the file.

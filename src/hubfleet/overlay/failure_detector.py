@@ -2,6 +2,7 @@
 
 Waiting for a silent peer and replacing it both cost time, so the timeout follows the cost of the replacement. Each
 false suspicion lengthens the timeouts of the whole fleet, which adapts them to long paths and overloaded machines.
+See journal/fast-failover.md.
 """
 
 import asyncio
@@ -33,14 +34,14 @@ class FailureDetector:
         """The timeout of a hub or the coordinator, whose shard every site would send again."""
         roster, body = self._context.roster, self._context.ledger.record.body
         shard_bytes = (body.delta or body.model).encoded_size / roster.hub_count
-        return self.compute_timeout(shard_bytes / roster.slowest_uplink_bytes_per_second)
+        return self._compute_timeout(shard_bytes / roster.slowest_uplink_bytes_per_second)
 
     @property
     def confirmation_timeout(self) -> float:
         """How long a suspect has to answer through the overlay."""
         return min(self.hub_timeout / 2, self._context.heartbeat_interval)
 
-    def compute_timeout(self, resend_seconds: float) -> float:
+    def _compute_timeout(self, resend_seconds: float) -> float:
         min_timeout = max(MIN_TIMEOUT_SECONDS, MIN_TIMEOUT_HEARTBEATS * self._context.heartbeat_interval)
         return self.backoff * max(min_timeout, RESEND_SHARE * resend_seconds)
 
@@ -51,7 +52,7 @@ class FailureDetector:
     def _decay_backoff(self) -> None:
         self.backoff = max(1.0, DECAY_PER_ROUND * self.backoff)
 
-    async def ping(self, peer_id: int, timeout: float) -> bool:
+    async def _ping(self, peer_id: int, timeout: float) -> bool:
         """Return whether peer_id answers within timeout."""
         context = self._context
         try:
@@ -62,6 +63,19 @@ class FailureDetector:
         except OSError:
             return False
         return True
+
+    async def wait_for_relay_failure(self, peer_id: int, get_upload_seconds: Callable[[], float]) -> None:
+        """Return once a peer of this site has missed two pings in quick succession. It is silent, or very slow."""
+
+        def get_timeout() -> float:
+            return self._compute_timeout(get_upload_seconds() / 2)  # On average, half of the upload is done.
+
+        miss_time = -math.inf
+        while True:
+            await self.wait_for_suspicion(peer_id, get_timeout)
+            if get_time() - miss_time < 2 * get_timeout():
+                return
+            miss_time = get_time()
 
     async def wait_for_suspicion(self, peer_id: int, get_timeout: Callable[[], float]) -> int:
         """Return peer_id once a ping has taken half of get_timeout(). The other half is for a confirmation.
@@ -75,5 +89,5 @@ class FailureDetector:
                 await asyncio.sleep(settings.heartbeat_interval)
                 continue
             await asyncio.sleep(timeout / 4)
-            if not await self.ping(peer_id, timeout / 2):
+            if not await self._ping(peer_id, timeout / 2):
                 return peer_id

@@ -67,5 +67,5 @@ def test_lost_chunks_restart_the_measurement():
 
 def test_duration_is_extrapolated_until_the_work_is_finished():
     progress = create_progress(4, [2.0, 4.0])
-    assert progress.estimate_duration(6.0) == 10.0
-    assert finish_chunks(progress, [6.0, 7.0]).estimate_duration(100.0) == 7.0
+    assert progress.estimate_remaining_seconds(6.0) == 4.0
+    assert finish_chunks(progress, [6.0, 7.0]).duration == 7.0

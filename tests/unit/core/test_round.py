@@ -341,18 +341,6 @@ def test_failover_after_an_early_close_waits_for_the_repeated_submissions():
     assert script.list_included_peers() == [*PEERS[:-1]]
 
 
-def test_hub_gets_a_backup_in_collect_once_most_sending_sites_report_it_as_slow():
-    script = RoundScript()
-    script.flags = dict.fromkeys(PEERS, USUAL_FLAGS | Flag.UPLOADING)
-    for sender in (4, 5, 6, 6):
-        script.respond(slow_shard_owners=((sender, 1),))
-    script.round.assignment.add_intake_rate(1, 0.0)
-    script.advance()
-    assert script.heartbeat.hubs == (0, 1, 2)
-    script.respond(slow_shard_owners=((2, 1),))
-    assert (script.heartbeat.hubs, list_excluded_peers(script)) == ((0, 3, 2), [1])
-
-
 def test_slow_hub_gets_a_backup_in_reduce_and_the_next_one_gets_longer():
     script, delays = RoundScript(), []
     for slow_hub, backup in ((1, 3), (3, 4)):

@@ -9,24 +9,27 @@ from tests.unit.core.round_script import PEERS, RESULT, USUAL_FLAGS, RoundScript
 from tests.unit.core.test_round import BACKUP_SECONDS, QUORUM, list_excluded_peers
 
 
-@pytest.mark.parametrize(("intake_mbit", "hubs"), [(90.0, (0, 1, 2)), (5.0, (0, 3, 2))])
-def test_reported_hub_stays_while_it_receives_at_the_rate_of_its_link(intake_mbit, hubs):
+def report_hub(script, hub, senders, site_count=12):
+    for sender in senders:
+        script.round.assignment.add_slow_report(sender, hub, site_count, script.now)
+    script.advance()
+
+
+@pytest.mark.parametrize(("site_count", "senders"), [(12, (4, 5, 5)), (4, (4, 4))])
+def test_hub_is_replaced_once_two_sites_and_a_quarter_of_its_senders_report_it(site_count, senders):
     script = RoundScript(create_ledger(80_000_000))
-    script.flags = dict.fromkeys(PEERS, USUAL_FLAGS | Flag.UPLOADING)
-    script.respond(slow_shard_owners=tuple((sender, 1) for sender in QUORUM))
+    script.respond()
+    report_hub(script, 1, senders, site_count)
     assert script.heartbeat.hubs == (0, 1, 2)
-    for rate in (intake_mbit * 125_000, 0.0):
-        script.round.assignment.add_intake_rate(1, rate)
-        script.advance()
-        assert script.heartbeat.hubs == hubs
+    report_hub(script, 1, [2], site_count)
+    assert (script.heartbeat.hubs, list_excluded_peers(script)) == ((0, 3, 2), [1])
 
 
 def test_reported_hub_stays_if_only_a_slower_peer_can_replace_it():
     script = RoundScript(create_ledger(80_000_000, last_mbit=1.0))
-    script.flags = {item: USUAL_FLAGS | Flag.UPLOADING | Flag.QUARANTINED * (2 < item < 6) for item in PEERS}
-    script.respond(slow_shard_owners=tuple((sender, 1) for sender in QUORUM))
-    script.round.assignment.add_intake_rate(1, 5.0 * 125_000)
-    script.advance()
+    script.flags = {item: USUAL_FLAGS | Flag.QUARANTINED * (2 < item < 6) for item in PEERS}
+    script.respond()
+    report_hub(script, 1, QUORUM)
     assert script.heartbeat.hubs == (0, 1, 2)
 
 
@@ -54,26 +57,6 @@ def test_hub_that_waits_for_a_former_hub_stays():
     script.run_to_next_plan()
     assert (script.heartbeat.hubs, list_excluded_peers(script)) == ((0, 1, 2), [5])
     assert list_bits(decode_bitmap(script.heartbeat.slow_peers)) == []
-
-
-@pytest.mark.parametrize(
-    ("reporting_peers", "collect_timeout", "expected_hubs"),
-    [
-        pytest.param((1,), 180.0, (0, 3, 2), id="hub"),
-        pytest.param((1, 3), 180.0, (0, 4, 2), id="hub-and-first-candidate"),
-        pytest.param((1, 2), 180.0, (0, 3, 2), id="one-backup-per-round"),
-        pytest.param((3,), 180.0, (0, 1, 2), id="no-hub"),
-        pytest.param((1, 3, 4, 5), 180.0, (0, 1, 2), id="no-fast-quorum"),
-        pytest.param((1,), 8.0, (0, 1, 2), id="slow-last-dissemination"),
-    ],
-)
-def test_hub_that_reports_its_uplink_as_slow_is_replaced_if_others_are_faster(
-    reporting_peers, collect_timeout, expected_hubs
-):
-    script = RoundScript(create_ledger(collect_timeout=collect_timeout))
-    script.respond(slow_shard_owners=tuple((peer_id, peer_id) for peer_id in reporting_peers))
-    script.run_for(5.0)
-    assert (script.phase, script.heartbeat.hubs) == (Phase.COLLECT, expected_hubs)
 
 
 @pytest.mark.parametrize(
