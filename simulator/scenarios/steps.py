@@ -2,10 +2,10 @@
 
 import abc
 import itertools
-import math
 from collections.abc import Callable
 from typing import Literal
 
+from hubfleet.coordinator.round import Phase
 from simulator import store
 from simulator.checkers.p4_catch_up import CATCH_UP_TIMEOUT_SECONDS, CatchUpChecker
 from simulator.checkers.p5_progress import MAX_COMMIT_GAP_SECONDS
@@ -69,31 +69,34 @@ class WaitForTransfer(Step):
     sources: Hosts
     destinations: Hosts = ALL
     is_wan: bool = True
-    idle_seconds: float = 0.0
-    """Only a transfer counts before which no site has sent payload to another for this long."""
+    is_after_close: bool = False
+    """Only a transfer counts that starts once a coordinator has closed its round."""
     timeout: float = MAX_COMMIT_GAP_SECONDS
 
     def execute(self, context: Context) -> None:
         transfers = context.observer.transfers
         next_index = len(transfers)
-        wan_time = next((item.time for item in reversed(transfers) if item.is_wan), -math.inf)
+
+        def is_closed() -> bool:
+            hosts = context.simulation.find_hosts_with_role("coordinator")
+            coordinators = filter(None, (host.peer.driver.coordinator for host in hosts))
+            return any(coordinator.round.phase > Phase.COLLECT for coordinator in coordinators)
 
         def is_match(transfer: Transfer) -> bool:
             return (
                 transfer.is_wan == self.is_wan
-                and transfer.time - wan_time >= self.idle_seconds
                 and transfer.source in self.sources.select(context)
                 and transfer.destination in self.destinations.select(context)
+                and (not self.is_after_close or is_closed())
             )
 
         def find_match() -> bool:
-            nonlocal next_index, wan_time
+            nonlocal next_index
             for transfer in transfers[next_index:]:
                 if is_match(transfer):
                     context.variables[SENDER.name] = [transfer.source]
                     context.variables[RECEIVER.name] = [transfer.destination]
                     return True
-                wan_time = transfer.time if transfer.is_wan else wan_time
             next_index = len(transfers)
             return False
 

@@ -43,10 +43,10 @@ STRAGGLER = ALL[0]
 
 WAIT_FOR_CLOSE = [
     WaitUntil(SecondsSinceCommit(2) >= Settings().round_period, MAX_COMMIT_GAP_SECONDS),
-    WaitForTransfer(HUBS, idle_seconds=5.0),
+    WaitForTransfer(HUBS, is_after_close=True),
     select_coordinator(),
 ]
-"""The links are idle while round 3 waits for STRAGGLER, so a hub's next payload shows that the round has closed."""
+"""Ends at the first payload of a hub after round 3 has closed without STRAGGLER."""
 
 
 def _create_scenario(
