@@ -115,16 +115,19 @@ def test_rounds_go_on_after_the_loss_of_the_only_copy(role, stop):
         via = coordinator if role == "coordinator" else simulation.list_other_hosts([coordinator])[0]
         simulation.operator.set_model(via, choose_model(simulation, "file")[0])
         follower = via.peer.components.follower
-        while not (
-            follower.heartbeat and follower.heartbeat.candidate and follower.heartbeat.candidate.model
-        ):
-            simulation.run_for(0.001)  # Its neighbours could soon have requested every chunk.
-        getattr(via, stop)()
+
+        def stop_once_the_model_spreads():
+            if follower.heartbeat and follower.heartbeat.candidate and follower.heartbeat.candidate.model:
+                simulation.scheduler.call_later(0.0, getattr(via, stop))
+
+        follower.heartbeat_received.subscribe(stop_once_the_model_spreads)
+        simulation.run_until(lambda: not via.is_responsive, 30.0, "the model to spread")
         round_number = simulation.history.latest_round + 1
 
         assert simulation.wait_for_round(round_number + 1) < 60
         assert not simulation.history.replacements
         assert simulation.history.views[round_number].updates
+        stop = "resume"  # A paused process may spread the model again in the healed phase.
 
 
 def test_model_that_no_quorum_can_store_is_refused_and_rounds_go_on():
