@@ -62,7 +62,7 @@ def test_update_of_an_older_store_version_is_included_after_a_restart_on_a_read_
     with test_update_durability.run_fleet() as simulation:
         update_id, owner, replica = find_copies(simulation)
         owner.lose_power()
-        monkeypatch.setattr("hubfleet.aggregation.vector_store.FIRST_SYNCING_STORE_VERSION", 255)
+        monkeypatch.setattr("hubfleet.aggregation.vector_files.FIRST_SYNCING_STORE_VERSION", 255)
         restart_read_only(monkeypatch, replica)
 
         wait_for_inclusion(simulation, update_id)
@@ -82,7 +82,7 @@ def prevent_rewrite(monkeypatch, host, update_id, cause, code):
         data, size = host.disk.files.read_durable(path), host.peer.layout.vector_size
         host.corrupt_file(path, data[:size] + bytes(len(data) - size))
     else:
-        monkeypatch.setattr("hubfleet.aggregation.vector_store.FIRST_SYNCING_STORE_VERSION", 255)
+        monkeypatch.setattr("hubfleet.aggregation.vector_files.FIRST_SYNCING_STORE_VERSION", 255)
         host.kill()
         host.start()
 
@@ -217,7 +217,7 @@ def test_old_update_that_is_only_in_the_page_cache_survives_failed_rewrites(monk
         files.overwrite_file(path, bytes(len(data)))
         files.write(path, 0, data)
         files.get_file(path).fail_sync()
-        monkeypatch.setattr("hubfleet.aggregation.vector_store.FIRST_SYNCING_STORE_VERSION", 255)
+        monkeypatch.setattr("hubfleet.aggregation.vector_files.FIRST_SYNCING_STORE_VERSION", 255)
         replica.fail_syncs(errno.EIO, prefixes=(path,))
         replica.start()
         simulation.run_for(20.0)

@@ -9,7 +9,7 @@ import msgspec
 import pytest
 
 from hubfleet.aggregation import encoding
-from hubfleet.aggregation.vector_store import VectorStore
+from hubfleet.aggregation.vector_files import VectorFiles
 from hubfleet.archive.drain import ArchiveDrain, DrainReport
 from hubfleet.archive.space import ArchiveSpace
 from hubfleet.codec.checksum import ChecksumCalculator
@@ -106,7 +106,7 @@ def plant_removal_without_drain(monkeypatch):
 
 
 def plant_unread_updates(monkeypatch):
-    monkeypatch.setattr(VectorStore, "_read_device_block", lambda *args: None)
+    monkeypatch.setattr(VectorFiles, "read_device_block", lambda *args: None)
 
 
 def plant_removal_that_ignores_silent_replicas(monkeypatch):

@@ -1,6 +1,4 @@
-"""The vectors that this peer holds for the data path, each in a file with a digest per block.
-
-A file has the encoded chunks from offset 0. That of an update also has its manifest, at the offset vector_size.
+"""The vectors that this peer holds for the data path, from their first block until they are settled.
 
 Updates are durable, in updates/. Everything else can be computed again from them, and lives in
 scratch/ without fsync.
@@ -10,7 +8,6 @@ one. After a failed fsync Linux marks the pages clean, so a second fsync succeed
 """
 
 import asyncio
-import enum
 import errno
 import itertools
 import logging
@@ -18,101 +15,54 @@ import math
 import posixpath
 from collections.abc import Callable, Coroutine, Iterator, Sequence
 from contextlib import suppress
-from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
 
-import msgspec
-
 from hubfleet.aggregation.encoding import VectorCodec, WrongSumError
 from hubfleet.aggregation.manifest import (
-    ChunkLayout,
     Manifest,
-    compute_encoding_digest,
-    compute_update_digest,
 )
 from hubfleet.aggregation.site_tree import FAN_IN
+from hubfleet.aggregation.vector_files import (
+    CHECKSUM_ERROR_REASON,
+    UPDATE_DIRECTORY,
+    Entry,
+    ReadBackError,
+    VectorFiles,
+    VectorKind,
+    name_update,
+)
 from hubfleet.archive.space import check_voting_space
 from hubfleet.codec.chunks import CorruptChunkError
 from hubfleet.codec.quantization import RoundingError
 from hubfleet.context import PeerContext
-from hubfleet.errors import InvalidUpdateError
 from hubfleet.fault_table import QUARANTINE_TIMEOUT_FACTOR
 from hubfleet.ledger.record import UpdateKey, parse_update_key
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
 from hubfleet.model.layout import Layout
 from hubfleet.overlay.plan import PHASE_ONE_HEARTBEATS, CurrentPlan
-from hubfleet.runtime.buffers import DIGEST_SIZE, Buffer
+from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import ResultT, Signal, get_time, run_until_first
 from hubfleet.storage.disk import is_out_of_space
 from hubfleet.storage.durable import (
     TEMPORARY_SUFFIX,
     CorruptionError,
     clean_directory,
-    decode_with_checksum,
-    encode_with_checksum,
     is_damage,
     suppress_read_only,
 )
 from hubfleet.storage.spare_files import SpareFiles
 from hubfleet.store.round_store import compute_disk_timeout
-from hubfleet.transport.pacer import MAX_REQUEST_BYTES
+
+__all__ = ["CHECKSUM_ERROR_REASON", "UPDATE_DIRECTORY", "Entry", "VectorKind", "VectorStore"]
 
 logger = logging.getLogger(__name__)
 
-FIRST_SYNCING_STORE_VERSION = 3
-"""Earlier versions named the file of an update before its fsync."""
-UPDATE_DIRECTORY = "updates"
 SCRATCH_DIRECTORY = "scratch"
 SPARE_FILE_COUNT = FAN_IN + 2  # A relay holds its own update, its children's and possibly the root's.
 GARBAGE_COLLECTION_HEARTBEATS = 10
 UPDATE_CHECK_HEARTBEATS = 2
 MAX_RELOAD_HEARTBEATS = 32
-CHECKSUM_ERROR_REASON = "the vector does not match its checksum"
-
-
-class ChecksumError(CorruptionError):
-    """A vector is stored as it was written, but it is not what its manifest describes."""
-
-
-class _ReadBackError(CorruptionError):
-    """A vector that has just been written cannot be read."""
-
-
-class VectorKind(enum.IntEnum):
-    UPDATE = 0  # One update, kept durably until it is settled.
-    BATCH = 1  # Another relay's sum, to be sent on.
-    SHARD = 2  # Some chunks of a site's batch, to be summed with those of other sites.
-
-
-@dataclass(eq=False)
-class Entry:
-    manifest: Manifest
-    kind: VectorKind
-    path: str
-    chunk_layout: ChunkLayout
-    digests: dict[int, bytes] = field(default_factory=dict)
-    """The digest of each block that is in the file."""
-    verified_chunks: set[int] = field(default_factory=set)
-    is_complete: bool = False
-    """All chunks are verified. An update may still be being synced."""
-    is_durable: bool = False
-    is_loaded: bool = False
-    """This update was read from the disk, so an earlier process may have acknowledged it."""
-    is_created: bool = False
-    is_unreadable: bool = False
-    """The latest read has failed without showing damage, or hangs."""
-    pending_rewrite: Callable[["Entry"], None] | None = None
-    """The blocking write without which a restart may not find this update intact. Until it succeeds, the update is
-    sent on, but counts as no copy."""
-    other_replica: int | None = None
-    """The peer that last offered this vector, or confirmed a copy of it."""
-    used_time: float = field(default_factory=get_time)
-    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
-
-    @property
-    def key(self) -> tuple[bytes, VectorKind]:
-        return self.manifest.id, self.kind
 
 
 class VectorStore:
@@ -129,8 +79,6 @@ class VectorStore:
         self.chunk_layout, self.calculator = self.codec.chunk_layout, self.codec.calculator
         self.update_size = layout.vector_size
         """The encoded size of the largest recent update, on which the estimates of transfer times rest."""
-        self.can_read = True
-        """False while the latest complete vector could not be read back. No round then waits for this peer."""
         self.entries: dict[tuple[bytes, VectorKind], Entry] = {}
         self.closed_entries: dict[str, int] = {}
         """The ids of the updates whose keys are closed and that may have expired, whose files stay until
@@ -153,9 +101,15 @@ class VectorStore:
         self._probe_disk = probe_disk
         self._current_plan = current_plan
         self._commit_time = self._space_error_time = -math.inf
+        self._files = VectorFiles(context.disk, self.codec)
         self._file_count = 0
         self._are_loaded_names_synced = True
         self._spare_files = SpareFiles(context.disk, UPDATE_DIRECTORY, SPARE_FILE_COUNT, syncs_removal=False)
+
+    @property
+    def can_read(self) -> bool:
+        """False while the latest chunk could not be read back. No round then waits for this peer."""
+        return self._files.can_read
 
     def list_complete(self, *kinds: VectorKind) -> list[Entry]:
         return [entry for entry in self.entries.values() if entry.is_complete and entry.kind in kinds]
@@ -237,7 +191,7 @@ class VectorStore:
             if path in self._unsynced_paths:
                 await disk.run(lambda: disk.sync_directory(UPDATE_DIRECTORY))
                 self._unsynced_paths.discard(path)
-            entry = await disk.run(lambda: self._read_update(path, evicts_cache=is_retry))
+            entry = await disk.run(lambda: self._files.read_update(path, evicts_cache=is_retry))
         except OSError as error:
             if not is_retry:
                 logger.warning("cannot load the update file %s: %s", path, error)
@@ -266,65 +220,6 @@ class VectorStore:
                     await self._try_load_update(name)
                     self._remove_settled()
                     self.changed.notify()
-
-    def _read_update(self, path: str, evicts_cache: bool) -> Entry:
-        """Blocks. Raises OSError."""
-        disk = self._context.disk
-        if evicts_cache:
-            disk.evict_cache(path)
-        trailer = disk.read(path, self.layout.vector_size)
-        manifest = _decode_trailer(trailer)
-        chunk_layout = self.chunk_layout.with_sizes(manifest.chunk_sizes)
-        vector = disk.read(path, 0, chunk_layout.encoded_size)
-        digests = chunk_layout.compute_digests(chunk_layout.blocks, vector)
-        _check_update(manifest, digests)
-        if not manifest.encoding_digests:
-            manifest = self._measure_update(manifest, vector)
-        if path != _name_update(manifest):
-            raise CorruptionError("a power loss undid the renaming of a reused file")
-        entry = Entry(
-            manifest,
-            VectorKind.UPDATE,
-            path,
-            chunk_layout,
-            dict(enumerate(digests)),
-            set(chunk_layout.chunks),
-            is_complete=True,
-            is_durable=True,
-            is_loaded=True,
-            is_created=True,
-            used_time=0.0,
-        )
-        if trailer[4 + DIGEST_SIZE] < FIRST_SYNCING_STORE_VERSION:
-            entry.pending_rewrite = partial(self._rewrite_file, trailer)
-            self._try_rewrite(entry)
-        return entry
-
-    def _rewrite_file(self, trailer: bytes, entry: Entry) -> None:
-        """Write the same bytes in place, since the disk may be full."""
-        disk, chunk_layout = self._context.disk, entry.chunk_layout
-        disk.write(entry.path, chunk_layout.vector_size, [trailer])
-        disk.write(entry.path, 0, [self._read_blocks(entry, chunk_layout.blocks)])
-
-    def _try_rewrite(self, entry: Entry) -> None:
-        """Blocks. A failure keeps entry, since its vector is intact and may be the last copy."""
-        if entry.pending_rewrite:
-            try:
-                entry.pending_rewrite(entry)
-                self._context.disk.sync_file(entry.path)
-                entry.pending_rewrite = None
-            except OSError as error:
-                logger.debug("cannot rewrite the update file %s: %s", entry.path, error)
-
-    def _measure_update(self, manifest: Manifest, vector: Buffer) -> Manifest:
-        """Store versions 1 and 2 have no checksums, and other norms or none. Up to 5, the chunks can be smaller."""
-        try:
-            norms = self.layout.measure_norms(vector)
-        except InvalidUpdateError as error:
-            raise CorruptionError(str(error)) from error
-        return msgspec.structs.replace(
-            manifest, norms=(norms,), checksum=self.calculator.compute_checksum(vector)
-        )
 
     def get_entry(self, manifest: Manifest, kind: VectorKind) -> Entry | None:
         """An update has one file name, so the first of its encodings to be complete stands for all others."""
@@ -374,7 +269,7 @@ class VectorStore:
 
         def sync_update() -> None:
             disk.sync_file(entry.path)
-            disk.rename(entry.path, path := _name_update(entry.manifest))
+            disk.rename(entry.path, path := name_update(entry.manifest))
             entry.path = path
             disk.sync_directory(UPDATE_DIRECTORY)
             entry.is_durable = True
@@ -383,19 +278,11 @@ class VectorStore:
             if not entry.is_created:
                 (self._spare_files if is_update else disk).create(entry.path)
                 entry.is_created = True
-            check_voting_space(
-                self._context, chunk_layout.get_size(blocks) + own_bytes
-            )  # A refusal frees the spare file.
-            disk.write(entry.path, chunk_layout.get_offset(blocks), parts)
-            entry.digests.update(
-                zip(blocks, digests or chunk_layout.compute_digests(blocks, *parts), strict=True)
-            )
-            self._verify_chunks(entry, chunk_layout.get_covering_chunks(blocks))
-            if is_update and len(entry.verified_chunks) == len(chunk_layout.chunks):
-                _check_update(entry.manifest, [entry.digests[index] for index in chunk_layout.blocks])
-                self._write_trailer(entry)
-                if is_own_update:
-                    sync_update()
+            size = chunk_layout.get_size(blocks)
+            check_voting_space(self._context, size + own_bytes)  # A refusal frees the spare file.
+            self._files.write_blocks(entry, blocks, parts, digests)
+            if is_own_update and len(entry.verified_chunks) == len(chunk_layout.chunks):
+                sync_update()
 
         async with entry.lock:
             if not self.contains(entry):
@@ -424,14 +311,14 @@ class VectorStore:
                         await self.run_on_disk(sync_update)
                     self._context.write_failures.record_success(posixpath.dirname(entry.path))
             except OSError as error:
-                if isinstance(error, _ReadBackError):
+                if isinstance(error, ReadBackError):
                     self._context.faults.report_own_fault(error)
                 elif is_out_of_space(error):
                     self._note_lack_of_space(error)
                 elif not isinstance(error, CorruptionError):
                     self._context.write_failures.record_failure(posixpath.dirname(entry.path), error)
                     self._report_error(error)
-                if entry.path == _name_update(entry.manifest):
+                if entry.path == name_update(entry.manifest):
                     # The file stays until its key is settled, and no other update of that key may be acknowledged.
                     self._unsynced_paths.add(entry.path)
                     self._unloaded_names[entry.manifest.updates[0].id] = False
@@ -487,30 +374,6 @@ class VectorStore:
         if self._hung_timers:
             raise TimeoutError("a disk operation has exceeded the disk timeout")
 
-    def _verify_chunks(self, entry: Entry, chunks: range) -> None:
-        """Read back those of chunks that are whole, so that a wrong or unreadable one is never confirmed. Blocks."""
-        chunk_layout, checksum = entry.chunk_layout, entry.manifest.get_checksum()
-        whole = [
-            index
-            for index in chunks
-            if all(map(entry.digests.__contains__, chunk_layout.get_blocks(range(index, index + 1))))
-        ]
-        while whole:
-            blocks = chunk_layout.get_blocks(chunks := self.chunk_layout.pop_chunks(whole, MAX_REQUEST_BYTES))
-            try:
-                data = self._read_blocks(entry, blocks)
-            except OSError as error:
-                self.can_read = False
-                raise _ReadBackError(f"it cannot read a vector that it has just written: {error}") from error
-            self.can_read = True
-            try:
-                values = self.codec.decode_stream(chunk_layout, chunks, data)
-            except CorruptChunkError as error:
-                raise ChecksumError(CHECKSUM_ERROR_REASON) from error
-            if not self.codec.matches_checksum(chunks, values, checksum):
-                raise ChecksumError(CHECKSUM_ERROR_REASON)
-            entry.verified_chunks.update(chunks)
-
     async def _wait_for_phase_one(self) -> None:
         """Leave the disk to the small syncs that follow a commit, which large ones delay (journal/round-speed.md)."""
         deadline = self._commit_time + PHASE_ONE_HEARTBEATS * self._context.heartbeat_interval
@@ -534,30 +397,13 @@ class VectorStore:
             await asyncio.sleep(UPDATE_CHECK_HEARTBEATS * context.heartbeat_interval)
             for entry in filter(self.contains, entries):
                 try:
-                    await self.run_on_disk(partial(self._read_device_block, entry, index))
+                    await self.run_on_disk(partial(self._files.read_device_block, entry, index))
                 except OSError as error:
                     self._handle_read_error(entry, error)
                 else:
                     entry.is_unreadable = False
                     if entry.pending_rewrite:
                         self.changed.notify()
-
-    def _read_device_block(self, entry: Entry, index: int) -> None:
-        if entry.pending_rewrite is None:  # After a failed fsync, only the page cache may have the vector.
-            self._context.disk.evict_cache(entry.path)
-        index %= len(entry.chunk_layout.blocks)
-        self._read_blocks(entry, range(index, index + 1))
-        try:
-            _decode_trailer(self._context.disk.read(entry.path, self.chunk_layout.vector_size))
-        except CorruptionError:  # The manifest is in memory, and this may be the last copy of the vector.
-            entry.pending_rewrite = entry.pending_rewrite or self._write_trailer
-        self._try_rewrite(entry)
-
-    def _write_trailer(self, entry: Entry) -> None:
-        trailer = encode_with_checksum(entry.manifest)
-        self._context.disk.write(
-            entry.path, self.chunk_layout.vector_size, [len(trailer).to_bytes(4, "little"), trailer]
-        )
 
     def _handle_read_error(self, entry: Entry, error: OSError) -> None:
         if self.contains(entry):
@@ -567,22 +413,6 @@ class VectorStore:
                 self.remove([entry])
             else:
                 self.changed.notify()
-
-    def _read_blocks(self, entry: Entry, blocks: range) -> bytes:
-        chunk_layout = entry.chunk_layout
-        offset = chunk_layout.get_offset(blocks)
-        try:
-            data = self._context.disk.read(entry.path, offset, chunk_layout.get_size(blocks))
-        except FileNotFoundError:
-            if entry.kind != VectorKind.UPDATE:
-                raise
-            # Another thread may have finished the fsync, and renamed the file.
-            data = self._context.disk.read(
-                _name_update(entry.manifest), offset, chunk_layout.get_size(blocks)
-            )
-        if chunk_layout.compute_digests(blocks, data) != [entry.digests[index] for index in blocks]:
-            raise CorruptionError(f"{entry.path} is damaged")
-        return data
 
     async def read_entries(
         self, entries: Sequence[Entry], chunks: range, consume: Callable[[Iterator[bytes]], ResultT]
@@ -596,7 +426,7 @@ class VectorStore:
         def read_chunks() -> Iterator[bytes]:
             for entry in entries:
                 current[:] = [entry]
-                data = self._read_blocks(entry, entry.chunk_layout.get_blocks(chunks))
+                data = self._files.read_blocks(entry, entry.chunk_layout.get_blocks(chunks))
                 entry.is_unreadable = False
                 yield data
 
@@ -717,25 +547,5 @@ class VectorStore:
         self.remove([entry for entry in self.entries.values() if not self.is_open(entry.manifest)])
 
 
-def _name_update(manifest: Manifest) -> str:
-    return f"{UPDATE_DIRECTORY}/{manifest.updates[0].id}"
-
-
-def _decode_trailer(trailer: bytes) -> Manifest:
-    return decode_with_checksum(trailer[4 : 4 + int.from_bytes(trailer[:4], "little")], Manifest)
-
-
 def _is_expendable(entry: Entry) -> bool:
     return not entry.is_complete or entry.kind == VectorKind.SHARD
-
-
-def _check_update(manifest: Manifest, block_digests: Sequence[bytes]) -> None:
-    update = manifest.updates[0]
-    if manifest.encoding_digests:
-        is_intact = manifest.encoding_digests == (
-            compute_encoding_digest(block_digests, manifest.chunk_sizes),
-        )
-    else:
-        is_intact = compute_update_digest(block_digests, update.sample_count) == update.digest
-    if len(manifest.updates) != 1 or not is_intact:
-        raise CorruptionError(f"the content of update {update.id} does not match its digest")

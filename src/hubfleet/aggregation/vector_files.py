@@ -1,0 +1,239 @@
+"""The file of one vector: its encoded chunks from offset 0 and, for an update, its manifest at offset vector_size.
+
+The space between them is a hole, or has the content of a reused file. The digest of each block is in memory.
+"""
+
+import asyncio
+import enum
+import logging
+import threading
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+from functools import partial
+
+import msgspec
+
+from hubfleet.aggregation.encoding import VectorCodec
+from hubfleet.aggregation.manifest import (
+    ChunkLayout,
+    Manifest,
+    compute_encoding_digest,
+    compute_update_digest,
+)
+from hubfleet.codec.chunks import CorruptChunkError
+from hubfleet.errors import InvalidUpdateError
+from hubfleet.runtime.buffers import DIGEST_SIZE, Buffer
+from hubfleet.runtime.tasks import get_time
+from hubfleet.storage.disk import Disk
+from hubfleet.storage.durable import (
+    CorruptionError,
+    decode_with_checksum,
+    encode_with_checksum,
+)
+from hubfleet.transport.pacer import MAX_REQUEST_BYTES
+
+logger = logging.getLogger(__name__)
+
+FIRST_SYNCING_STORE_VERSION = 3
+"""Earlier versions named the file of an update before its fsync."""
+UPDATE_DIRECTORY = "updates"
+CHECKSUM_ERROR_REASON = "the vector does not match its checksum"
+
+
+class ReadBackError(CorruptionError):
+    """A vector that has just been written cannot be read."""
+
+
+class VectorKind(enum.IntEnum):
+    UPDATE = 0  # One update, kept durably until it is settled.
+    BATCH = 1  # Another relay's sum, to be sent on.
+    SHARD = 2  # Some chunks of a site's batch, to be summed with those of other sites.
+
+
+@dataclass(eq=False)
+class Entry:
+    manifest: Manifest
+    kind: VectorKind
+    path: str
+    chunk_layout: ChunkLayout
+    digests: dict[int, bytes] = field(default_factory=dict)
+    """The digest of each block that is in the file."""
+    verified_chunks: set[int] = field(default_factory=set)
+    is_complete: bool = False
+    """All chunks are verified. An update may still be being synced."""
+    is_durable: bool = False
+    is_loaded: bool = False
+    """This update was read from the disk, so an earlier process may have acknowledged it."""
+    is_created: bool = False
+    is_unreadable: bool = False
+    """The latest read has failed without showing damage, or hangs."""
+    pending_rewrite: Callable[["Entry"], None] | None = None
+    """The blocking write without which a restart may not find this update intact. Until it succeeds, the update is
+    sent on, but counts as no copy."""
+    other_replica: int | None = None
+    """The peer that last offered this vector, or confirmed a copy of it."""
+    used_time: float = field(default_factory=get_time)
+    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+
+    @property
+    def key(self) -> tuple[bytes, VectorKind]:
+        return self.manifest.id, self.kind
+
+
+class VectorFiles:
+    """Every method blocks, and raises OSError unless it says otherwise."""
+
+    def __init__(self, disk: Disk, codec: VectorCodec) -> None:
+        self.can_read = True
+        self._disk = disk
+        self._codec = codec
+        self._verification_lock = threading.Lock()
+        """Threads that pass the GIL between short NumPy calls take three times the CPU time."""
+
+    def write_blocks(
+        self, entry: Entry, blocks: range, parts: Sequence[Buffer], digests: Sequence[bytes] | None
+    ) -> None:
+        """Verify the chunks that blocks complete, and add the trailer after the last one of an update."""
+        chunk_layout = entry.chunk_layout
+        self._disk.write(entry.path, chunk_layout.get_offset(blocks), parts)
+        entry.digests.update(
+            zip(blocks, digests or chunk_layout.compute_digests(blocks, *parts), strict=True)
+        )
+        self._verify_chunks(entry, chunk_layout.get_covering_chunks(blocks))
+        if entry.kind == VectorKind.UPDATE and len(entry.verified_chunks) == len(chunk_layout.chunks):
+            _check_update(entry.manifest, [entry.digests[index] for index in chunk_layout.blocks])
+            self._write_trailer(entry)
+
+    def _verify_chunks(self, entry: Entry, chunks: range) -> None:
+        """Read back those of chunks that are whole, so that a wrong or unreadable one is never confirmed."""
+        codec, chunk_layout, checksum = self._codec, entry.chunk_layout, entry.manifest.get_checksum()
+        whole = [
+            index
+            for index in chunks
+            if all(map(entry.digests.__contains__, chunk_layout.get_blocks(range(index, index + 1))))
+        ]
+        while whole:
+            blocks = chunk_layout.get_blocks(
+                chunks := codec.chunk_layout.pop_chunks(whole, MAX_REQUEST_BYTES)
+            )
+            try:
+                data = self.read_blocks(entry, blocks)
+            except OSError as error:
+                self.can_read = False
+                raise ReadBackError(f"it cannot read a vector that it has just written: {error}") from error
+            self.can_read = True
+            with self._verification_lock, suppress(CorruptChunkError):
+                if codec.matches_checksum(chunks, codec.decode_stream(chunk_layout, chunks, data), checksum):
+                    entry.verified_chunks.update(chunks)
+                    continue
+            raise CorruptionError(CHECKSUM_ERROR_REASON)
+
+    def read_blocks(self, entry: Entry, blocks: range) -> bytes:
+        chunk_layout = entry.chunk_layout
+        offset = chunk_layout.get_offset(blocks)
+        try:
+            data = self._disk.read(entry.path, offset, chunk_layout.get_size(blocks))
+        except FileNotFoundError:
+            if entry.kind != VectorKind.UPDATE:
+                raise
+            # Another thread may have finished the fsync, and renamed the file.
+            data = self._disk.read(name_update(entry.manifest), offset, chunk_layout.get_size(blocks))
+        if chunk_layout.compute_digests(blocks, data) != [entry.digests[index] for index in blocks]:
+            raise CorruptionError(f"{entry.path} is damaged")
+        return data
+
+    def read_update(self, path: str, evicts_cache: bool) -> Entry:
+        disk = self._disk
+        if evicts_cache:
+            disk.evict_cache(path)
+        trailer = disk.read(path, self._codec.layout.vector_size)
+        manifest = _decode_trailer(trailer)
+        chunk_layout = self._codec.chunk_layout.with_sizes(manifest.chunk_sizes)
+        vector = disk.read(path, 0, chunk_layout.encoded_size)
+        digests = chunk_layout.compute_digests(chunk_layout.blocks, vector)
+        _check_update(manifest, digests)
+        if not manifest.encoding_digests:
+            manifest = self._measure_update(manifest, vector)
+        if path != name_update(manifest):
+            raise CorruptionError("a power loss undid the renaming of a reused file")
+        entry = Entry(
+            manifest,
+            VectorKind.UPDATE,
+            path,
+            chunk_layout,
+            dict(enumerate(digests)),
+            set(chunk_layout.chunks),
+            is_complete=True,
+            is_durable=True,
+            is_loaded=True,
+            is_created=True,
+            used_time=0.0,
+        )
+        if trailer[4 + DIGEST_SIZE] < FIRST_SYNCING_STORE_VERSION:
+            entry.pending_rewrite = partial(self._rewrite_file, trailer)
+            self._try_rewrite(entry)
+        return entry
+
+    def _rewrite_file(self, trailer: bytes, entry: Entry) -> None:
+        """Write the same bytes in place, since the disk may be full."""
+        disk, chunk_layout = self._disk, entry.chunk_layout
+        disk.write(entry.path, chunk_layout.vector_size, [trailer])
+        disk.write(entry.path, 0, [self.read_blocks(entry, chunk_layout.blocks)])
+
+    def _try_rewrite(self, entry: Entry) -> None:
+        """Raises nothing. A failure keeps entry, since its vector is intact and may be the last copy."""
+        if entry.pending_rewrite:
+            try:
+                entry.pending_rewrite(entry)
+                self._disk.sync_file(entry.path)
+                entry.pending_rewrite = None
+            except OSError as error:
+                logger.debug("cannot rewrite the update file %s: %s", entry.path, error)
+
+    def _measure_update(self, manifest: Manifest, vector: Buffer) -> Manifest:
+        """Store versions 1 and 2 have no checksums, and other norms or none. Up to 5, the chunks can be smaller."""
+        try:
+            norms = self._codec.layout.measure_norms(vector)
+        except InvalidUpdateError as error:
+            raise CorruptionError(str(error)) from error
+        return msgspec.structs.replace(
+            manifest, norms=(norms,), checksum=self._codec.calculator.compute_checksum(vector)
+        )
+
+    def read_device_block(self, entry: Entry, index: int) -> None:
+        if entry.pending_rewrite is None:  # After a failed fsync, only the page cache may have the vector.
+            self._disk.evict_cache(entry.path)
+        index %= len(entry.chunk_layout.blocks)
+        self.read_blocks(entry, range(index, index + 1))
+        try:
+            _decode_trailer(self._disk.read(entry.path, self._codec.chunk_layout.vector_size))
+        except CorruptionError:  # The manifest is in memory, and this may be the last copy of the vector.
+            entry.pending_rewrite = entry.pending_rewrite or self._write_trailer
+        self._try_rewrite(entry)
+
+    def _write_trailer(self, entry: Entry) -> None:
+        trailer = encode_with_checksum(entry.manifest)
+        self._disk.write(
+            entry.path, self._codec.chunk_layout.vector_size, [len(trailer).to_bytes(4, "little"), trailer]
+        )
+
+
+def name_update(manifest: Manifest) -> str:
+    return f"{UPDATE_DIRECTORY}/{manifest.updates[0].id}"
+
+
+def _decode_trailer(trailer: bytes) -> Manifest:
+    return decode_with_checksum(trailer[4 : 4 + int.from_bytes(trailer[:4], "little")], Manifest)
+
+
+def _check_update(manifest: Manifest, block_digests: Sequence[bytes]) -> None:
+    update = manifest.updates[0]
+    if manifest.encoding_digests:
+        is_intact = manifest.encoding_digests == (
+            compute_encoding_digest(block_digests, manifest.chunk_sizes),
+        )
+    else:
+        is_intact = compute_update_digest(block_digests, update.sample_count) == update.digest
+    if len(manifest.updates) != 1 or not is_intact:
+        raise CorruptionError(f"the content of update {update.id} does not match its digest")
