@@ -63,7 +63,7 @@ class PeerComponents:
         self.replicator = UpdateReplicator(
             context, current_plan, routes, vector_store, transfers, replica_client
         )
-        self.batch_barrier = BatchBarrier(context, current_plan, routes, transfers)
+        self.batch_barrier = BatchBarrier(context, current_plan, routes, transfers, detector)
         self.cross_checker = CrossChecker(context, vector_store)
         self.relay = Relay(
             context,

@@ -4,12 +4,14 @@ import asyncio
 import enum
 import math
 from collections.abc import Callable
+from typing import NoReturn
 
 from hubfleet.aggregation.flush import get_tolerance_seconds
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.context import PeerContext
 from hubfleet.ledger.record import RoundNumber, UpdateKey
+from hubfleet.overlay.failure_detector import FailureDetector
 from hubfleet.overlay.plan import CurrentPlan
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, get_time, run_concurrently, run_until_first
@@ -39,13 +41,19 @@ class IsContributing(Message, frozen=True):
 
 class BatchBarrier:
     def __init__(
-        self, context: PeerContext, current_plan: CurrentPlan, routes: Routes, transfers: Transfers
+        self,
+        context: PeerContext,
+        current_plan: CurrentPlan,
+        routes: Routes,
+        transfers: Transfers,
+        detector: FailureDetector,
     ) -> None:
         self.get_contribution: Callable[[int], Contribution] = lambda base_round: Contribution.NONE
         self._context = context
         self._current_plan = current_plan
         self._routes = routes
         self._transfers = transfers
+        self._detector = detector
         context.messenger.serve(IsContributing, self._serve_probe)
 
     def estimate_upload_seconds(self) -> float:
@@ -129,10 +137,17 @@ class BatchBarrier:
         """Remove from expected the peers that will not contribute. One that will is reason enough to wait."""
         context = self._context
 
+        async def detect_failure(peer_id: int) -> NoReturn:
+            await self._detector.wait_for_relay_failure(peer_id, self._transfers.estimate_wan_seconds)
+            raise TimeoutError(f"peer {peer_id} does not answer its pings")
+
         async def ask_peer(peer_id: int) -> bool:
             start_time = get_time()
             try:
-                answer, _ = await context.messenger.call(peer_id, IsContributing(base_round), Contribution)
+                answer, _ = await run_until_first(
+                    context.messenger.call(peer_id, IsContributing(base_round), Contribution),
+                    detect_failure(peer_id),
+                )
                 if answer >= (Contribution.IN_TRANSIT if flushed.is_set() else Contribution.TRAINING):
                     return True
             except OSError as error:

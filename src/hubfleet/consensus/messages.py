@@ -12,7 +12,7 @@ from hubfleet.ledger.roster import MAX_PEER_ID, PeerId
 from hubfleet.overlay.plan import CandidateDelta, CandidateProgress, merge_progress
 from hubfleet.transport.channel import Message
 
-FLAG_BIT_COUNT = 11
+FLAG_BIT_COUNT = 10
 
 
 class Flag(enum.IntEnum):
@@ -25,9 +25,9 @@ class Flag(enum.IntEnum):
     FULL = 16  # Its disk has space for a vote, but for no further archive copy (rule S9).
     QUARANTINED = 32  # It has just computed or read wrongly, or had no space for a vector.
     PENDING = 64  # It has an own update that is not settled.
-    ACCEPTING = 256  # It can vote in this ballot, although its promise may not be durable yet.
-    CURRENT = 512  # One of its pending updates has the latest round as its base.
-    TRAINING = 1024  # It trains on the latest round, in time for the close, while an older update is pending.
+    ACCEPTING = 128  # It can vote in this ballot, although its promise may not be durable yet.
+    CURRENT = 256  # One of its pending updates has the latest round as its base.
+    TRAINING = 512  # It trains on the latest round, in time for the close, while an older update is pending.
 
 
 def select_flagged(entries: tuple[int, ...], flag: Flag) -> int:

@@ -21,8 +21,10 @@ def test_each_flag_has_its_own_bitmap():
     for index, flag in enumerate(Flag):
         if flag != Flag.VOTED:
             assert list_bits(bitmaps.get(flag) or getattr(liveness, flag.name.lower())) == [index]
-    assert list_bits(liveness.get_live_peers(0.0)) == [*range(11)]
-    assert [list_bits(select_flagged(entries, flag)) for flag in Flag] == [[index] for index in range(11)]
+    assert list_bits(liveness.get_live_peers(0.0)) == [*range(len(Flag))]
+    assert [list_bits(select_flagged(entries, flag)) for flag in Flag] == [
+        [index] for index in range(len(Flag))
+    ]
 
 
 def test_later_entry_of_a_merged_response_clears_health_but_not_a_promise_or_vote():
