@@ -33,7 +33,7 @@ class Genesis(msgspec.Struct, frozen=True, omit_defaults=True):
     roster: Roster
     record: bytes
     model_header: bytes
-    """The safetensors length prefix and JSON header, which every round's model file starts with."""
+    """The safetensors length prefix and JSON header, which each model file starts with until a Replacement."""
     checkpoint: Checkpoint | None = None
     statistics: tuple[str, ...] | None = None
     """The tensors that are statistics. None in a fleet from release 0.2.4 or earlier: model_header decides."""

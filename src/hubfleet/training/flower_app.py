@@ -3,6 +3,7 @@
 The ServerApp of its pyproject.toml has round 0 and the configs of the messages. So it runs until its strategy starts.
 """
 
+import inspect
 import math
 import pkgutil
 import time
@@ -25,15 +26,6 @@ from hubfleet.training.trainer import FitContext, FitResult, Weights
 
 PROJECT_PATH = Path("pyproject.toml")
 _TTL_SECONDS = 365 * 86400.0
-_START_PARAMETERS = (
-    "strategy",
-    "grid",
-    "initial_arrays",
-    "num_rounds",
-    "timeout",
-    "train_config",
-    "evaluate_config",
-)
 
 
 class _StrategyStart(BaseException):
@@ -43,16 +35,14 @@ class _StrategyStart(BaseException):
 def _run_server_app(server_app: Any, context: flower.Context) -> dict[str, Any]:
     """Return the strategy, with the arguments of its start method if it is one of the Message API."""
     if not server_app._main:
-        return {
-            "strategy": server_app._server_fn(context).strategy
-            if server_app._server_fn
-            else server_app._strategy
-        }
+        server_fn = server_app._server_fn
+        return {"strategy": server_fn(context).strategy if server_fn else server_app._strategy}
     try:
         with mock.patch.object(Strategy, "start", autospec=True, side_effect=_StrategyStart) as start:
             server_app(None, context)
     except _StrategyStart:
-        return dict(zip(_START_PARAMETERS, start.call_args.args, strict=False), **start.call_args.kwargs)
+        args, kwargs = start.call_args
+        return {"strategy": args[0], **inspect.signature(Strategy.start).bind(*args, **kwargs).arguments}
     raise ConfigurationError(f"the serverapp of {PROJECT_PATH} starts no strategy; remove that entry")
 
 
