@@ -70,16 +70,13 @@ class AdvertExchange:
     def list_delta_sources(self, round_number: int) -> list[int]:
         return [channel.peer_id for channel, rounds in self._delta_rounds.items() if round_number in rounds]
 
-    def list_newer_sources(self, first_round: int) -> list[int]:
-        """Return the neighbours that offer a chunk of any round from first_round on."""
-        neighbours = self._neighbours.items()
-        return [channel.peer_id for channel, keys in neighbours if any(key[0] >= first_round for key in keys)]
-
-    def list_round_sources(self, round_number: int) -> list[int]:
-        """Return the neighbours that offer a chunk of any model of round_number."""
+    def list_round_sources(self, round_number: int, last_round: int | None = None) -> list[int]:
+        """Return the neighbours that offer a chunk of any model of round_number, or of a round up to last_round."""
         neighbours = self._neighbours.items()
         return [
-            channel.peer_id for channel, keys in neighbours if any(key[0] == round_number for key in keys)
+            channel.peer_id
+            for channel, keys in neighbours
+            if any(round_number <= key[0] <= (last_round or round_number) for key in keys)
         ]
 
     def list_site_downloads(self) -> set[int]:

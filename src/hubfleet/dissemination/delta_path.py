@@ -132,7 +132,11 @@ class DeltaPaths:
     def _request_steps(self, last_round: int) -> None:
         """Ask a neighbour that has the next delta, or one in the site that is ahead of this peer."""
         context, adverts, first_round = self._context, self._server.adverts, self._server.held_round + 1
-        in_site = [item for item in adverts.list_newer_sources(first_round) if context.is_in_site(item)]
+        in_site = [
+            item
+            for item in adverts.list_round_sources(first_round, last_round + 1)
+            if context.is_in_site(item)
+        ]
         sources = (*in_site, *adverts.list_delta_sources(first_round))
         min_time = get_time() - (interval := context.settings.catch_up_heartbeat_interval)
         source = min(sources, key=lambda item: self._request_times.get(item, -math.inf), default=None)

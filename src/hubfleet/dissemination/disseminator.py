@@ -47,6 +47,7 @@ WRONG_MODEL_REASON = "it computes another model than a quorum, from the same del
 class _CandidateState:
     candidate: CandidateDelta
     ballot: Hashable
+    target: Target
     is_evaluated: bool = False
     """Whether this peer has rebuilt the model, or found a wrong chunk, under ballot."""
     wrong_chunks: int = 0
@@ -122,11 +123,9 @@ class ModelDisseminator:
         ):
             return
         if state is None or (state.candidate.plan_id, state.ballot) != (candidate.plan_id, ballot):
-            self._candidate = _CandidateState(
-                candidate,
-                ballot,
-                result=state.result if state and state.candidate.id == candidate.id else None,
-            )
+            target = Target.from_candidate(candidate, self._context.ledger.record)
+            result = state.result if state and state.target.key == target.key else None
+            self._candidate = _CandidateState(candidate, ballot, target, result=result)
             self._changed.notify()
 
     def set_proposal(self, record: EncodedRecord) -> None:
@@ -148,7 +147,7 @@ class ModelDisseminator:
         if state is None:
             return None
         round_number, result = context.ledger.round + 1, state.result
-        buffer = self.server.buffers.get((round_number, state.candidate.id))
+        buffer = self.server.buffers.get(state.target.key)
         chunks = buffer.chunks & ~state.wrong_chunks if buffer else 0
         # A site that is a quorum needs no link for a commit.
         near_peers = (
@@ -187,8 +186,10 @@ class ModelDisseminator:
             if (target := self._choose_target()) is None:
                 self._end_download()
                 self._remote_search.update_polling()
-                is_cached = self._release_buffers()
-                await self._changed.wait(self.server.retention_seconds if is_cached else math.inf)
+                self._release_buffers()
+                await self._changed.wait(
+                    self.server.retention_seconds if self._store.cache.entry else math.inf
+                )
                 continue
             if self._download is None or self._download.target.key != target.key:
                 self._download = await self._start_download(target)
@@ -197,9 +198,8 @@ class ModelDisseminator:
 
     async def _advance_download(self, download: Download) -> None:
         target, buffer = download.target, download.buffer
-        is_skipped = target.round < self._context.ledger.round and not self._store.find_cached_commit(
-            target.round
-        )
+        is_old = target.round < self._context.ledger.round
+        is_skipped = is_old and not self._store.find_cached_commit(target.round)
         if target.parent and not is_skipped and (buffer.chunks or buffer.is_complete):
             self._start_evaluation(target, buffer)
         if not buffer.is_complete:
@@ -221,10 +221,8 @@ class ModelDisseminator:
         state, evaluation = self._get_state(target), self._evaluation
         checksum = state.candidate.checksum if state else None
         if evaluation:
-            if evaluation.inputs == (target.key, target.parent, delta) and checksum in (
-                None,
-                evaluation.checksum,
-            ):
+            has_same_inputs = evaluation.inputs == (target.key, target.parent, delta)
+            if has_same_inputs and checksum in (None, evaluation.checksum):
                 return
             evaluation.task.cancel()
         self._evaluation = DeltaEvaluation(
@@ -233,57 +231,34 @@ class ModelDisseminator:
 
     def _get_state(self, target: Target) -> _CandidateState | None:
         state = self._candidate
-        is_candidate = state and target.key == (
-            self._context.ledger.round + 1,
-            state.candidate.id or EMPTY_DELTA.sha256,
-        )
-        return state if is_candidate and target.model is None else None
+        return state if state and state.target.key == target.key and target.model is None else None
 
     def _end_download(self) -> None:
         if self._evaluation:
             self._evaluation.task.cancel()
         self._download = self._evaluation = None
 
-    def _release_buffers(self) -> bool:
-        """Keep the newest delta and model in memory for their first readers. Return whether a model is cached."""
-        context, state = self._context, self._candidate
-        delta, latest_round = context.ledger.record.body.delta, context.ledger.round
-        newest = (
-            (latest_round + 1, state.candidate.id)
-            if state
-            else (latest_round, delta.sha256 if delta else b"")
+    def _release_buffers(self) -> None:
+        """Keep the newest delta and model in memory for their first readers."""
+        record, state = self._context.ledger.record, self._candidate
+        self.server.release_buffers(
+            state.target.key if state else (record.round, (record.body.delta or EMPTY_DELTA).sha256)
         )
-        self.server.release_buffers(newest)
-        return self._store.release_cache(self.server.retention_seconds)
+        self._store.release_cache(self.server.retention_seconds)
 
     def _choose_target(self) -> Target | None:
-        ledger, state, proposal, target = self._context.ledger, self._candidate, self._proposal, None
-        if state and not state.is_evaluated:
-            candidate, parent, live_peers = (
-                state.candidate,
-                ledger.record.body.model,
-                ledger.record.live_peers,
-            )
-            if candidate.model:
-                target = Target(
-                    ledger.round + 1,
-                    candidate.model,
-                    candidate.hubs,
-                    live_peers,
-                    None,
-                    None,
-                    may_be_stored=True,
-                )
-            elif self._store.has_model(ledger.round, parent.sha256):
-                target = Target(
-                    ledger.round + 1, candidate.delta or EMPTY_DELTA, candidate.hubs, live_peers, None, parent
-                )
+        ledger, state, proposal = self._context.ledger, self._candidate, self._proposal
+        target = state.target if state and not state.is_evaluated else None
+        if target and target.parent and not self._store.has_model(ledger.round, target.parent.sha256):
+            target = None
         proposals = [proposal] if proposal and proposal.round == ledger.round + 1 else []
         return self._selector.choose_target(self._download, target, [*proposals, ledger.record])
 
     def _has_local_copy(self, target: Target) -> bool:
         sha256 = target.manifest.sha256
-        is_cached = self._store.is_cached(sha256) or (self.offered and self.offered.manifest.sha256 == sha256)
+        is_cached = self._store.cache.find_entry(sha256) or (
+            self.offered and self.offered.manifest.sha256 == sha256
+        )
         return bool(is_cached) or self._store.has_model(self._find_source_round(target), sha256)
 
     def _find_source_round(self, target: Target) -> int:
@@ -387,11 +362,9 @@ class ModelDisseminator:
                 state.is_evaluated, state.wrong_chunks = True, evaluation.wrong_chunks
         else:
             step = DeltaStep(target.round, target.parent, target.manifest, result.model)
-            self._store.cache_model(target.round, result.model, evaluation.model)
-            if (
-                await self._save(self._write_round(step, delta.data, evaluation.model, evaluation.may_derive))
-                and state
-            ):
+            self._store.cache.put_model(target.round, result.model, evaluation.model)
+            write = self._write_round(step, delta.data, evaluation.model, evaluation.may_derive)
+            if await self._save(write) and state:
                 state.is_evaluated, state.result = True, result
                 self.result_changed.notify()
 
@@ -427,10 +400,9 @@ class ModelDisseminator:
                 context.faults.report_own_fault("it computes another SHA-256 of a model than a quorum")
                 self._next_check_time = get_time() + context.settings.failure_timeout
                 return
-        self._store.cache_model(target.round, model.manifest, model.data)
+        self._store.cache.put_model(target.round, model.manifest, model.data)
         is_saved = await self._save(self._store.save_model(target.round, model.manifest.sha256, model.data))
-        state = self._candidate
-        if is_saved and state and (context.ledger.round + 1, state.candidate.id) == target.key:
+        if is_saved and (state := self._candidate) and state.target.key == target.key:
             state.is_evaluated, state.result = (
                 True,
                 CandidateResult(model.manifest, has_same_statistics=False),

@@ -6,7 +6,7 @@ from typing import Self
 
 from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.record import EncodedRecord, ModelManifest
-from hubfleet.overlay.plan import split_into_shards
+from hubfleet.overlay.plan import CandidateDelta, split_into_shards
 
 EMPTY_DELTA = ModelManifest.from_chunk_digests(0, 1, ())
 """Of a round that includes no update."""
@@ -39,6 +39,20 @@ class Target:
             body.model,
             None,
             may_be_stored=bool(body.change),
+        )
+
+    @classmethod
+    def from_candidate(cls, candidate: CandidateDelta, parent: EncodedRecord) -> Self:
+        manifest = candidate.model or candidate.delta or EMPTY_DELTA
+        parent_model = None if candidate.model else parent.body.model
+        return cls(
+            parent.round + 1,
+            manifest,
+            candidate.hubs,
+            parent.live_peers,
+            None,
+            parent_model,
+            may_be_stored=not parent_model,
         )
 
     @cached_property

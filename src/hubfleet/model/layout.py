@@ -363,9 +363,6 @@ class Layout:
         if self.ties:  # The dither depends on the order of the values, and a tied copy has no delta.
             copy_tied_values(self.ties, self.decode_weights(model))
 
-    def has_same_statistics(self, model: Buffer, other_model: Buffer) -> bool:
-        return all(map(np.array_equal, self.list_statistics(model), self.list_statistics(other_model)))
-
     def _check_model(self, model: Buffer) -> None:
         if len(model) != self.model_size:
             raise ValueError(f"model has {len(model)} bytes, expected {self.model_size}")

@@ -13,13 +13,12 @@ import msgspec
 
 from hubfleet.codec.addition import ModelAdder, WrongModelError
 from hubfleet.codec.chunks import ChunkCodec
-from hubfleet.ledger.record import ModelManifest, RoundNumber
+from hubfleet.ledger.record import EncodedRecord, ModelManifest, RoundNumber
 from hubfleet.model.arithmetic import allocate_buffer
 from hubfleet.model.header import extract_header
 from hubfleet.model.kinds import TensorKinds
 from hubfleet.model.layout import Layout
-from hubfleet.runtime.buffers import Buffer
-from hubfleet.storage.durable import CorruptionError, decode_with_checksum, encode_with_checksum
+from hubfleet.storage.durable import CorruptionError, decode_with_checksum
 from hubfleet.store.files import CHECKPOINT_SUFFIX, ModelKey, StoreFiles, format_model_name
 
 MAX_CHAIN_LENGTH = 16
@@ -118,16 +117,14 @@ class DeltaIndex:
     def list_checkpoints(self, needed_models: Iterable[ModelKey]) -> set[ModelKey]:
         return {chain[0].parent_key for chain in map(self.list_chain, needed_models) if chain}
 
-    def pop_obsolete_names(
-        self, needed_models: Collection[ModelKey], latest_round: int, model_size: int
-    ) -> list[str]:
+    def pop_obsolete_names(self, needed_models: Collection[ModelKey], latest: EncodedRecord) -> list[str]:
         """Remove the files that neither needed_models nor a catch-up uses from the index."""
         kept = {item for key in needed_models for item in self.list_chain(key)}
         checkpoints = self.list_checkpoints(needed_models)
         self.derived, total_size = {item.key for item in kept}, 0
         for item in sorted(self.files.values(), reverse=True):
             total_size += item.size
-            if total_size < model_size and item.round > latest_round - MAX_CATCH_UP_ROUND_COUNT:
+            if total_size < latest.body.model.size and item.round > latest.round - MAX_CATCH_UP_ROUND_COUNT:
                 kept.add(item)
         names = [item.name for item in sorted(self.written - kept)]
         names += [
@@ -138,10 +135,6 @@ class DeltaIndex:
         return names
 
 
-def write_delta(files: StoreFiles, step: DeltaStep, data: Buffer, kinds: TensorKinds) -> None:
-    files.write(DeltaFile.from_step(step).name, [data, encode_with_checksum(Trailer(step, kinds))])
-
-
 def read_trailer(files: StoreFiles, file: DeltaFile, use_cache: bool = True) -> Trailer:
     trailer = decode_with_checksum(files.read(file.name, file.size, use_cache=use_cache), Trailer)
     if DeltaFile.from_step(trailer.step) != file:
@@ -149,20 +142,32 @@ def read_trailer(files: StoreFiles, file: DeltaFile, use_cache: bool = True) -> 
     return trailer
 
 
-def check_chain(files: StoreFiles, chain: Sequence[DeltaFile], use_cache: bool) -> None:
-    """Verify each file against its digests, in constant memory. Every peer gets the same model from the same files."""
-    steps = [read_trailer(files, item, use_cache).step for item in chain]
-    contents = [(item.name, step.delta) for item, step in zip(chain, steps, strict=True)]
-    if use_cache:
-        contents.append((format_model_name(*chain[0].parent_key), steps[0].parent))
-    else:
-        files.check_hash(*chain[0].parent_key)
-    for name, manifest in contents:
-        files.check_chunks(name, manifest)
+def check_device(files: StoreFiles, key: ModelKey, chain: Sequence[DeltaFile]) -> bool:
+    """Verify what the device holds of a model, in constant memory. The same files always give the same model."""
+    files.check_hash(*chain[0].parent_key if chain else key)
+    for item in chain:
+        files.check_chunks(item.name, read_trailer(files, item, use_cache=False).step.delta)
+    return True
 
 
-def load_model(files: StoreFiles, key: ModelKey, manifest: ModelManifest) -> memoryview:
-    """Return a verified whole model, writable."""
+def check_digests(
+    files: StoreFiles, key: ModelKey, manifest: ModelManifest, chain: Sequence[DeltaFile]
+) -> bool:
+    """Like check_device, through the page cache and without SHA-256."""
+    for item in reversed(chain):
+        step = read_trailer(files, item).step
+        files.check_chunks(item.name, step.delta)
+        key, manifest = item.parent_key, step.parent
+    files.check_chunks(format_model_name(*key), manifest)
+    return True
+
+
+def load_model(
+    files: StoreFiles, key: ModelKey, manifest: ModelManifest, chain: Sequence[DeltaFile]
+) -> memoryview:
+    """Return a verified model, writable. It needs the memory of one model."""
+    if chain:
+        return _rebuild_model(files, manifest, chain)
     name, model = format_model_name(*key), allocate_buffer(manifest.size)
     for offset, chunk in zip(manifest.chunk_offsets, files.iterate_chunks(name, manifest), strict=False):
         model[offset : offset + len(chunk)] = chunk
@@ -171,24 +176,22 @@ def load_model(files: StoreFiles, key: ModelKey, manifest: ModelManifest) -> mem
     return model
 
 
-def rebuild_model(files: StoreFiles, chain: Sequence[DeltaFile]) -> memoryview:
-    """Return the verified model at the end of chain, writable. It needs the memory of one model."""
-    trailers = [read_trailer(files, item) for item in chain]
-    model, kinds = load_model(files, chain[0].parent_key, trailers[0].step.parent), trailers[-1].kinds
-    layout = Layout(extract_header(model), kinds.statistics, kinds.ties)
+def _rebuild_model(files: StoreFiles, manifest: ModelManifest, chain: Sequence[DeltaFile]) -> memoryview:
+    first = read_trailer(files, chain[0])
+    model = load_model(files, chain[0].parent_key, first.step.parent, ())
+    layout = Layout(extract_header(model), first.kinds.statistics, first.kinds.ties)
     try:
-        for item, step in ((item, trailer.step) for item, trailer in zip(chain, trailers, strict=True)):
-            if step.delta.chunk_digests:
-                codec, adder = (
-                    ChunkCodec(layout, step.delta.chunk_size),
-                    ModelAdder(layout, model, step.round, is_verified=False),
-                )
-                for index, chunk in enumerate(files.iterate_chunks(item.name, step.delta)):
-                    if len(chunk):
-                        adder.add_range(index * codec.chunk_size, codec.decode(index, chunk))
-                adder.finish()
+        for item in chain:
+            if not (delta := read_trailer(files, item).step.delta).chunk_digests:
+                continue
+            codec = ChunkCodec(layout, delta.chunk_size)
+            adder = ModelAdder(layout, model, item.round, is_verified=False)
+            for index, chunk in enumerate(files.iterate_chunks(item.name, delta)):
+                if len(chunk):
+                    adder.add_range(index * delta.chunk_size, codec.decode(index, chunk))
+            adder.finish()
     except (ValueError, WrongModelError) as error:
         raise CorruptionError(f"cannot add a delta: {error}") from error
-    if not trailers[-1].step.model.matches(model):
+    if not manifest.matches(model):
         raise CorruptionError("the checkpoint plus the deltas is another model")
     return model

@@ -27,13 +27,13 @@ from hubfleet.context import PeerContext
 from hubfleet.ledger.ledger import StoredCommit
 from hubfleet.ledger.record import Commit, ModelManifest
 from hubfleet.ledger.roster import Settings
-from hubfleet.model.arithmetic import allocate_buffer
 from hubfleet.model.kinds import TensorKinds
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.storage.disk import ResultT, is_out_of_space
 from hubfleet.storage.durable import CorruptionError, decode_with_checksum, encode_with_checksum, is_damage
 from hubfleet.store import deltas
+from hubfleet.store.cache import ModelCache
 from hubfleet.store.deltas import DeltaFile, DeltaIndex, DeltaStep
 from hubfleet.store.files import (
     ARCHIVE_DIRECTORY,
@@ -73,15 +73,6 @@ class _Damage:
     retry_time: float = -math.inf
 
 
-@dataclass
-class _CachedModel:
-    round: int
-    manifest: ModelManifest
-    data: memoryview
-    start_time: float = field(default_factory=get_time)
-    verification_time: float = field(default_factory=get_time)
-
-
 class RoundStore:
     def __init__(self, context: PeerContext, report_error: Callable[[OSError], None]) -> None:
         self.changed = Signal()
@@ -112,7 +103,7 @@ class RoundStore:
         self._disk = context.disk
         self.files = StoreFiles(context.disk)
         self.deltas = DeltaIndex()
-        self._cached: _CachedModel | None = None
+        self.cache = ModelCache(context)
         self._records: set[int] = set()
         self._models: dict[int, list[bytes]] = {}
         self._unusable_models: dict[int, dict[bytes, None]] = {}
@@ -127,7 +118,7 @@ class RoundStore:
         self._operation_start_times: list[float] = []
         self._record_lock = asyncio.Lock()
         self._model_lock = asyncio.Lock()
-        self._rebuild_lock = asyncio.Lock()
+        self._read_lock = asyncio.Lock()
         self._checkpoint_lock = asyncio.Lock()
 
     async def load(self) -> None:
@@ -312,8 +303,8 @@ class RoundStore:
         name = format_model_name(round_number, sha256) if sha256 else format_record_name(round_number)
         try:
             if sha256:
-                chain = self.deltas.list_chain((round_number, sha256))
-                await self.run_on_disk(partial(self._check_files, (round_number, sha256), chain))
+                chain = self.deltas.list_chain(model_key := (round_number, sha256))
+                await self.run_on_disk(partial(deltas.check_device, self.files, model_key, chain))
             else:
                 data = await self.run_on_disk(lambda: self._read_record(round_number, use_cache=False))
                 self._decode_commit(round_number, data)
@@ -346,69 +337,37 @@ class RoundStore:
         """Delete the file of a discarded record in RECENT_DIRECTORY, so that no later start indexes it. Blocks."""
         self._disk.remove(f"{RECENT_DIRECTORY}/{format_record_name(round_number)}")
 
-    def cache_model(self, round_number: int, manifest: ModelManifest, model: Buffer) -> None:
-        """Keep a verified model in memory, in place of the previous one."""
-        self._cached = _CachedModel(round_number, manifest, memoryview(model).toreadonly())
-
-    def is_cached(self, sha256: bytes) -> bool:
-        return self._cached is not None and self._cached.manifest.sha256 == sha256
-
-    def release_cache(self, min_age: float) -> bool:
-        """Release a model that is stored whole after min_age seconds. Return whether a model is still cached."""
-        cached = self._cached
-        if cached and (cached.round, cached.manifest.sha256) not in self.deltas.derived:
-            self._cached = cached if get_time() <= cached.start_time + min_age else None
-        return self._cached is not None
-
-    async def _read_cache(self, sha256: bytes, needs_copy: bool = False) -> memoryview | None:
-        if (cached := self._cached) is None or cached.manifest.sha256 != sha256:
-            return None
-
-        # The readers of a new round come within seconds, which is no longer than one of them uses the model.
-        start_time = get_time()
-        needs_check = start_time > cached.verification_time + self._context.settings.failure_timeout
-
-        def verify_data() -> memoryview | None:
-            model = allocate_buffer(len(cached.data)) if needs_copy else cached.data
-            if needs_copy:
-                model[:] = cached.data
-            return None if needs_check and not cached.manifest.matches(model) else model
-
-        model = await self._disk.run(verify_data) if needs_check or needs_copy else cached.data
-        if model is None:
-            self._context.faults.report_own_fault("a model has changed in its memory")
-        elif needs_check:
-            cached.verification_time = start_time
-        # A copy becomes the next model, and the later readers of a whole parent have its file.
-        is_replaced = needs_copy and self._is_whole((cached.round, sha256))
-        if self._cached is cached and (model is None or is_replaced):
-            self._cached = None
-        return model
+    def release_cache(self, min_age: float) -> None:
+        """A derived model stays in memory, since it would have to be rebuilt."""
+        if (
+            (entry := self.cache.entry)
+            and entry.key not in self.deltas.derived
+            and get_time() > entry.start_time + min_age
+        ):
+            self.cache.entry = None
 
     async def read_model(
         self, round_number: int, manifest: ModelManifest, *, needs_copy: bool = False
     ) -> memoryview | None:
         """Return the verified model if it is in memory or on disk. With needs_copy, the caller may change it."""
-        key = round_number, manifest.sha256
-        if (model := await self._read_cache(manifest.sha256, needs_copy)) is not None:
-            return model
+        cache, key = self.cache, (round_number, manifest.sha256)
         if not self.has_model(*key) and (sharing_round := self._find_sharing_round(*key)) is not None:
             key = sharing_round, manifest.sha256
-        if key not in self.deltas.derived and (needs_copy or round_number < self.get_held_round()):
-            return await self._run_check(key, lambda _: deltas.load_model(self.files, key, manifest))
-        async with self._rebuild_lock:  # After a start, several readers need the held model at once.
-            if (model := await self._read_cache(manifest.sha256, needs_copy)) is not None:
+        # After a start, several readers need the held model at once. Only the first reads the files.
+        is_shared = key in self.deltas.derived or round_number >= self.get_held_round()
+        async with self._read_lock if is_shared and not cache.find_entry(manifest.sha256) else nullcontext():
+            if model := await cache.read_model(manifest.sha256, needs_copy):
+                if needs_copy and self._is_whole(key) and cache.find_entry(manifest.sha256):
+                    cache.entry = None  # The copy becomes the next model, and later readers have the file.
                 return model
-            model = await self._run_check(
-                key,
-                lambda chain: (
-                    deltas.rebuild_model(self.files, chain)
-                    if chain
-                    else deltas.load_model(self.files, key, manifest)
-                ),
-            )
-            if model and not needs_copy and (self._cached is None or self._cached.round <= round_number):
-                self.cache_model(round_number, manifest, model := model.toreadonly())
+            model = await self._run_check(key, partial(deltas.load_model, self.files, key, manifest))
+            if (
+                model
+                and is_shared
+                and not needs_copy
+                and (cache.entry is None or cache.entry.key[0] <= round_number)
+            ):
+                cache.put_model(round_number, manifest, model := model.toreadonly())
                 self.changed.notify()
             return model
 
@@ -423,8 +382,8 @@ class RoundStore:
                 await self.save_checkpoint(round_number)
 
         if (key := (round_number, sha256)) in self.deltas.derived:
-            if self._cached and self.is_cached(sha256):
-                return self._cached.data[offset : offset + size]
+            if entry := self.cache.find_entry(sha256):
+                return entry.data[offset : offset + size]
             await asyncio.shield(self._context.tasks.spawn(try_checkpoint()))
             if key in self.deltas.derived:
                 raise OSError(f"cannot write the model of round {round_number}")
@@ -437,29 +396,16 @@ class RoundStore:
 
     async def verify_model(self, round_number: int, sha256: bytes) -> bool:
         """Check the files of a model on the device, in constant memory."""
-        return bool(await self._run_check(key := (round_number, sha256), partial(self._check_files, key)))
-
-    def _check_files(self, key: ModelKey, chain: list[DeltaFile]) -> bool:
-        if chain:
-            deltas.check_chain(self.files, chain, use_cache=False)
-        else:
-            self.files.check_hash(*key)
-        return True
+        key = round_number, sha256
+        return bool(await self._run_check(key, partial(deltas.check_device, self.files, key)))
 
     async def verify_parent(self, round_number: int, manifest: ModelManifest) -> bool:
         """Return whether the next round may be derived from this model. It reads the files through the page cache."""
-
-        def check_files(chain: list[DeltaFile]) -> bool:
-            if chain:
-                deltas.check_chain(self.files, chain, use_cache=True)
-            else:
-                self.files.check_chunks(format_model_name(*key), manifest)
-            return True
-
-        is_short = (
-            len(self.deltas.list_chain(key := (round_number, manifest.sha256))) < deltas.MAX_CHAIN_LENGTH
+        key = round_number, manifest.sha256
+        is_short = len(self.deltas.list_chain(key)) < deltas.MAX_CHAIN_LENGTH
+        return is_short and bool(
+            await self._run_check(key, partial(deltas.check_digests, self.files, key, manifest))
         )
-        return is_short and bool(await self._run_check(key, check_files))
 
     async def _run_check(self, key: ModelKey, read: Callable[[list[DeltaFile]], ResultT]) -> ResultT | None:
         """Call read with the chain of key, and return None if it fails. Damage removes the model from the index."""
@@ -537,20 +483,16 @@ class RoundStore:
                 raise error
 
     async def _write_record(self, commit: Commit) -> None:
-        name, content = (
-            format_record_name(commit.round),
-            encode_with_checksum(StoredCommit.from_commit(commit)),
-        )
+        name = format_record_name(commit.round)
+        content = encode_with_checksum(StoredCommit.from_commit(commit))
         with self._index_failed_write(commit.round):
             add_to_index = partial(self._index_recent_file, commit.round, None)
             await self._write(nullcontext(), partial(self.files.write, name, [content]), add_to_index)
 
     async def save_model(self, round_number: int, sha256: bytes, model: Buffer) -> None:
         """Store a verified model durably, unless it is stored already."""
-        if not self.has_model(round_number, sha256):
-            await self._write_model(
-                (round_number, sha256), model, partial(self._index_recent_file, round_number, sha256)
-            )
+        if not self.has_model(*(key := (round_number, sha256))):
+            await self._write_model(key, model, partial(self._index_recent_file, *key))
 
     def _find_sharing_round(self, round_number: int, sha256: bytes) -> int | None:
         """Return another round of the same pause whose model is this one, and is stored whole."""
@@ -581,18 +523,16 @@ class RoundStore:
         def update_index() -> None:
             self.deltas.written.add(file)
             self.deltas.files[file.key] = file
-            if self.has_model(*file.parent_key) and not (
-                self.has_model(*file.key) or file.key in self._damaged_files
-            ):
+            is_new = not self.has_model(*file.key) and file.key not in self._damaged_files
+            if is_new and self.has_model(*file.parent_key):
                 self.deltas.derived.add(file.key)
                 self._index_recent_file(*file.key)
 
         if file.key not in self.deltas.files or not self.has_model(*file.key):
             self.deltas.written.add(file)
+            parts = [data, encode_with_checksum(deltas.Trailer(step, kinds))]
             with self._index_failed_write(*file.key):
-                await self._write(
-                    self._model_lock, partial(deltas.write_delta, self.files, step, data, kinds), update_index
-                )
+                await self._write(self._model_lock, partial(self.files.write, file.name, parts), update_index)
 
     async def read_step(self, file: DeltaFile) -> DeltaStep:
         """Raises OSError."""
@@ -620,10 +560,9 @@ class RoundStore:
 
     async def remove_obsolete_deltas(self) -> None:
         """Delete the deltas and checkpoints that no stored model and no catch-up needs."""
-        record = self._context.ledger.record
         async with self._model_lock:
             if names := self.deltas.pop_obsolete_names(
-                self._list_derived_models(), record.round, record.body.model.size
+                self._list_derived_models(), self._context.ledger.record
             ):
                 try:
                     await self.run_on_disk(partial(self.files.remove, names))
