@@ -3,9 +3,9 @@
 import msgspec
 
 from hubfleet.audit.checks import RoundClaim, Violation
-from hubfleet.views import RoundView, UpdateView
 from testbed.network.provider import ByteCount, SitePair
 from testbed.verification import RoundErrors
+from testbed.views import RoundView, UpdateView
 
 
 class Condition(msgspec.Struct, frozen=True):

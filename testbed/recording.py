@@ -16,7 +16,7 @@ import psutil
 from hubfleet.peer.peer import Peer
 from hubfleet.provisioning.peer_directory import PeerDirectory
 from hubfleet.service.process import run_peer
-from hubfleet.views import RoundView
+from testbed.views import RoundView
 from testbed.workload import TRAINER_SPEC, register_trainer
 
 

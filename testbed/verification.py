@@ -10,10 +10,10 @@ import numpy as np
 import safetensors.numpy
 from numpy.typing import NDArray
 
-from hubfleet.views import RoundView
 from promise_check.rounding import compute_rms, list_rounding_violations
 from promise_check.workload import compute_weight
 from testbed.recording import PeerTimeline
+from testbed.views import RoundView
 from testbed.workload import DEFAULT_PROFILE, Profile, add_delta, compute_sample_count, get_noise
 
 EXACT_RMS_ERROR = 2**-23

@@ -6,8 +6,8 @@ import numpy as np
 
 from hubfleet.audit.checks import Violation
 from hubfleet.runtime.buffers import Buffer
-from hubfleet.views import RoundView
 from promise_check.workload import compute_weight
+from testbed.views import RoundView
 
 PROBE_COUNT = 32
 _FLOAT32_EPSILON = float(np.finfo(np.float32).eps)

@@ -12,9 +12,9 @@ import msgspec
 
 from hubfleet.audit.checks import RoundClaim, Violation
 from hubfleet.errors import ConfigurationError
-from hubfleet.views import RoundView, UpdateView
 from testbed.history import Usage
 from testbed.network.provider import ByteCount
+from testbed.views import RoundView, UpdateView
 
 EVENT_FILE_NAME = "events.jsonl"
 COLLECTION_FILE_NAME = "collection.json"
