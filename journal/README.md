@@ -22,6 +22,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Connected peers reported `isolated` while their disks wrote promises](isolated-while-promising.md)
 - [Coordinators stepped down in turn behind a slow former hub](stall-behind-a-former-hub.md)
 - [Data path](data-path.md)
+- [Failing over in seconds](fast-failover.md)
 - [Hub election](hub-election.md)
 - [Hubs with slow disks were replaced one at a time](slow-hubs-in-turn.md)
 - [Newer batches delayed a site's oldest one](overtaken-batches.md)
