@@ -4,7 +4,6 @@ import contextlib
 
 import pytest
 
-from hubfleet.aggregation.flush import get_tolerance_seconds
 from hubfleet.ledger.roster import Settings
 from hubfleet.runtime.tasks import get_time
 from simulator import Simulation, Site
@@ -14,7 +13,7 @@ from tests.simulation.fleets import create_config, run_to_round, wait_for_update
 from tests.simulation.test_membership import submit_change
 
 SETTINGS = Settings(round_period=100.0, collect_timeout=60.0)
-TOLERANCE_SECONDS = get_tolerance_seconds(SETTINGS)
+TOLERANCE_SECONDS = SETTINGS.tolerance_seconds
 SMALL_SITES = (Site(3, 100.0, 100.0), Site(2, 100.0, 100.0), Site(1, 100.0, 100.0))
 LARGE_SITES = (Site(12, 100.0, 100.0), Site(4, 100.0, 100.0), Site(4, 10.0, 100.0), Site(2, 100.0, 100.0))
 """22 peers, so a round need not wait for one. The first site has two levels of relays."""

@@ -6,7 +6,6 @@ import math
 from collections.abc import Callable
 from typing import NoReturn
 
-from hubfleet.aggregation.flush import get_tolerance_seconds
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.context import PeerContext
@@ -67,9 +66,7 @@ class BatchBarrier:
         open_time, upload_seconds = self._current_plan.open_time, self.estimate_upload_seconds()
         if not open_time <= self._current_plan.deadline < math.inf:
             return upload_seconds
-        latest_time = self._get_upload_deadline(upload_seconds) - get_tolerance_seconds(
-            self._context.settings
-        )
+        latest_time = self._get_upload_deadline(upload_seconds) - self._context.settings.tolerance_seconds
         return max(upload_seconds, open_time - latest_time)
 
     async def wait_for_senders(
@@ -123,7 +120,7 @@ class BatchBarrier:
     def _get_site_flush_time(self, start_time: float) -> float:
         """Timed trainers hand in one upload before the opening, so a slow site cannot wait for the fleet's flush."""
         context, transfers = self._context, self._transfers
-        time = self._current_plan.open_time + get_tolerance_seconds(context.settings)
+        time = self._current_plan.open_time + context.settings.tolerance_seconds
         time -= min(transfers.get_stated_seconds(), transfers.estimate_site_seconds())
         return time if start_time < time else math.inf
 

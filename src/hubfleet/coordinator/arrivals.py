@@ -3,16 +3,18 @@
 A peer is training until it hands in an update or skips the round, and its update is then in transit until the
 coordinator accepts it. Once only stragglers are training, the plan has a flush time, at which the relays stop
 waiting for them. Their updates, and the uploads that the stated rates do not explain, continue into the next round.
+See journal/timed-training.md.
 """
 
 import math
 from collections.abc import Sequence
 
 from hubfleet.aggregation.admission import BatchAdmission
-from hubfleet.aggregation.flush import count_stragglers, get_tolerance_seconds
 from hubfleet.consensus.liveness import LivenessTracker
 from hubfleet.coordinator.round_timing import RoundTiming
 
+STRAGGLER_SHARE = 0.05
+"""Of the live peers. A round may close without this many, so a fleet of under 20 waits for all."""
 GRACE_SHARE = 0.25
 """Of the time from the opening until only stragglers train. One heartbeat more covers the age of the flags."""
 UPLOAD_MARGIN = 1.25
@@ -27,7 +29,7 @@ class ArrivalTracker:
         self._start_time = now
         self._on_time = timing.ledger.expected_peers
         rates = sorted(member.uplink_bytes_per_second for member in timing.ledger.roster.members)
-        self._uplink_bytes_per_second = rates[count_stragglers(len(rates))]
+        self._uplink_bytes_per_second = rates[int(STRAGGLER_SHARE * len(rates))]
 
     def _get_arrived_peers(self, admission: BatchAdmission) -> int:
         """Return the bitmap of the contributors, except those whose update for this round is still to come."""
@@ -46,27 +48,28 @@ class ArrivalTracker:
         return (submitted & liveness.get_live_peers(now) & ~self._get_arrived_peers(admission)).bit_count()
 
     def advance(self, admission: BatchAdmission, is_liveness_check_over: bool, now: float) -> None:
-        timing, liveness = self._timing, self._liveness
-        if now < max(timing.open_time, self._start_time) + timing.settings.failure_timeout:
+        timing, liveness, settings = self._timing, self._liveness, self._timing.settings
+        if now < max(timing.open_time, self._start_time) + settings.failure_timeout:
             # A peer that returns later may contribute, but the others do not wait for it.
             self._on_time |= liveness.get_contributing(now)
         training = self.get_awaited_peers(admission, now) & (liveness.training | ~liveness.pending)
         training_count, live_count = training.bit_count(), liveness.get_live_peers(now).bit_count()
-        if training_count > count_stragglers(live_count) or not is_liveness_check_over:
+        if training_count > STRAGGLER_SHARE * live_count or not is_liveness_check_over:
             self.flush_time = math.inf
         elif not training_count:
             self.flush_time = min(self.flush_time, now)
-        elif self.flush_time == math.inf:
-            grace_seconds = (
-                GRACE_SHARE * max(0.0, now - timing.open_time) + timing.settings.heartbeat_interval
-            )
-            tolerance_time = timing.open_time + get_tolerance_seconds(timing.settings)
+        elif (
+            not (tolerance_time := timing.open_time + settings.tolerance_seconds)
+            <= self.flush_time
+            < math.inf
+        ):
+            grace_seconds = GRACE_SHARE * max(0.0, now - timing.open_time) + settings.heartbeat_interval
             self.flush_time = max(now + grace_seconds, tolerance_time)
 
     def get_close_time(self, admission: BatchAdmission, hubs: Sequence[int], now: float) -> float:
         """Return when the round stops waiting for the updates in transit, or infinity if it waits for all."""
         timing, arrived_count = self._timing, admission.contributors.bit_count()
-        straggler_count = count_stragglers(self._liveness.get_live_peers(now).bit_count())
+        straggler_count = int(STRAGGLER_SHARE * self._liveness.get_live_peers(now).bit_count())
         if not (straggler_count and arrived_count) or self.flush_time == math.inf:
             return math.inf
         if not (in_transit_count := self.count_in_transit(admission, now)):

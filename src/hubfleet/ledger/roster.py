@@ -132,6 +132,11 @@ class Settings(msgspec.Struct, frozen=True):
         return self.update_limits is not False
 
     @property
+    def tolerance_seconds(self) -> float:
+        """How long after its opening every round still waits for an update that a trainer has timed to it."""
+        return min(0.04 * self.round_period, self.collect_timeout / 2)
+
+    @property
     def request_timeout(self) -> float:
         """How long one request may go unanswered."""
         return 2.5 * self.heartbeat_interval

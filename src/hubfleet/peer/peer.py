@@ -10,7 +10,6 @@ from typing import Literal
 import msgspec
 
 from hubfleet.aggregation.batch_barrier import Contribution
-from hubfleet.aggregation.flush import get_tolerance_seconds
 from hubfleet.aggregation.manifest import Metrics
 from hubfleet.aggregation.vector_store import VectorKind
 from hubfleet.codec.error_bounds import decode_error_bounds
@@ -593,7 +592,7 @@ class Peer:
             return math.inf if self.is_quorum_heard() else 0.0
         delay = follower.open_time - lead_seconds - get_time()
         # After a commit during the last training, its update serves this round, which a second one would delay.
-        return math.inf if pending_rounds and delay < -get_tolerance_seconds(settings) else delay
+        return math.inf if pending_rounds and delay < -settings.tolerance_seconds else delay
 
     async def submit_skip(self, base_round: int) -> None:
         """Check a client's base_round, and skip it. Raises InvalidUpdateError or UnavailableError."""

@@ -8,7 +8,6 @@ import math
 import statistics
 from collections import deque
 
-from hubfleet.aggregation.flush import get_tolerance_seconds
 from hubfleet.ledger.roster import Settings
 
 HISTORY_LENGTH = 20
@@ -45,7 +44,7 @@ class TrainingSchedule:
     def estimate_lead_seconds(self, settings: Settings) -> float:
         """Return how long before its upload a training must start. Without a history, that is infinite."""
         median_seconds, long_seconds = self._estimate_durations()
-        lead_seconds = max(median_seconds, long_seconds - get_tolerance_seconds(settings))
+        lead_seconds = max(median_seconds, long_seconds - settings.tolerance_seconds)
         return lead_seconds if self.durations else math.inf
 
     def is_training(self, base_round: int, deadline: float, now: float) -> bool:

@@ -5,7 +5,6 @@ import random
 
 import pytest
 
-from hubfleet.aggregation.flush import get_tolerance_seconds
 from hubfleet.ledger.roster import Settings
 from hubfleet.peer.training_schedule import HISTORY_LENGTH, TrainingSchedule
 
@@ -43,7 +42,7 @@ def test_lasting_change_replaces_the_history():
     ids=["wide", "two"],
 )
 def test_trainer_whose_time_varies_widely_ends_within_the_tolerance(draw_seconds):
-    rng, late_count, tolerance = random.Random(1), 0, get_tolerance_seconds(SETTINGS)
+    rng, late_count, tolerance = random.Random(1), 0, SETTINGS.tolerance_seconds
     for _ in range(1000):
         schedule = create_schedule([draw_seconds(rng) for _ in range(HISTORY_LENGTH)])
         late_count += draw_seconds(rng) > schedule.estimate_lead_seconds(SETTINGS) + tolerance
