@@ -256,7 +256,9 @@ class Relay:
         try:
             if not await self._cross_checker.check_batch(vector, lambda: self._list_checking_peers(output)):
                 raise WrongSumError("other peers compute another manifest from its inputs")
-            vector = await vector.encode(self._vector_store, self._choose_step_ratio(vector, output, is_root))
+            step_ratio = self._choose_step_ratio(vector, output, is_root)
+            with self._progress.count_as_progress(output.group[0]):
+                vector = await vector.encode(self._vector_store, step_ratio)
             conflicts = await self._send(vector, output, is_root, on_delivered)
             self._update_separated()
             self._taken.update(key for key in conflicts if not self._is_separated_from(key, vector.manifest))

@@ -89,7 +89,11 @@ class ChecksumCalculator:
         self.chunk_size = chunk_size
         size, statistics = layout.vector_size, layout.statistic_ranges
         range_offsets = range(0, size, chunk_size)
-        statistic_offsets = [offset for item in statistics for offset in (item.start, item.stop)]
+        starts, stops = (
+            {item.start for item in statistics if item},
+            {item.stop for item in statistics if item},
+        )
+        statistic_offsets = sorted(starts ^ stops)  # Adjacent statistics are one run.
         # A run is a contiguous part of one cell.
         self._run_offsets = sorted({*range_offsets, *statistic_offsets, layout.float64_size, size})
         self._run_cells: list[int] = []

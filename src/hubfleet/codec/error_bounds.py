@@ -28,8 +28,8 @@ def decode_error_bounds(layout: Layout, data: bytes) -> dict[str, float]:
         total = 0.0
         for view in tie:
             total = norms[view.name] = math.hypot(total, norms.get(view.name, 0.0))
-    sizes = layout.tensor_ranges
+    extents = {name: layout.tensor_ranges[name] for name, norm in norms.items() if norm}
     counts = {
-        name: len(item) // (8 if item.start < layout.float64_size else 4) for name, item in sizes.items()
+        name: len(item) // (8 if item.start < layout.float64_size else 4) for name, item in extents.items()
     }
-    return {name: norm / math.sqrt(counts[name]) for name, norm in norms.items() if norm and counts[name]}
+    return {name: norms[name] / math.sqrt(count) for name, count in counts.items() if count}

@@ -1,0 +1,55 @@
+# Encoded vectors, from the box to the hub
+
+**Problem.** The vector store, the transfers and the sums computed every offset from the model's size. The [chunk format](chunk-format.md) gives each chunk a size of its own, and 1,355 simulated fault tests
+depend on the timing of the exact precision.
+
+## Storage and transfer
+| option | result |
+| --- | --- |
+| **Chosen:** the manifest lists the chunk sizes, and `ChunkLayout` divides each encoded chunk into blocks | A dense exact vector has the same file, blocks and requests as before. The fault tests of the data path passed without a change of a limit |
+| Delete the blocks, and resume by chunk | Not built. A request must stay near 32 KiB at 0.28 Mbit/s, where a raw chunk takes 18 s, so pieces and their reassembly would have replaced the blocks. The update id needs their digests anyway |
+| Write each sum to `scratch/` | Not built. It adds a model of writes per relay, and a relay with a full or read-only disk could no longer sum |
+| Keep each sum in memory | Only when it is rounded. An exact sum is a whole model for each base round of a backlog, and its first byte would wait for its last |
+
+An exact sum with a raw term is declared raw, so it is still summed as it is sent. Only chunks in which every term is shorter, as in a frozen model, are summed once more beforehand for their size.
+
+The trailer of an update stays at the offset `vector_size`, behind a hole. Old and new files therefore have one format, and no migration.
+
+An update has one file name and can have several encodings: its owner loses the file, and the client retries after a change of precision. The first complete encoding on a peer stands for the others, and a new offer replaces a partial one.
+
+The variances of the roundings travel in `Checksum`. It already follows every weighted sum to the candidate delta, is checked by a second peer, and reaches a successor.
+
+## The step of a site
+The error of independent updates is below half of the change only if the sites' squared step ratios average at most 1.13, weighted by their squared sample counts.
+
+| rule | bound over the change, on real peers |
+| --- | --- |
+| The mean site's samples in earlier rounds over the batch's | 0.51 in sites of 3, 2 and 1 peers; up to 0.67 with uneven counts; 0.86 after all counts fell to an eighth. Equal errors need the square root of that ratio |
+| The square root of the mean site's peers over the batch's updates, limited by the earlier counts | 0.50 to 0.53 in 3 of 35 rounds. A site that sent two batches rounded both coarsely |
+| **Chosen:** the same with the site's peers, and never above 1 among fewer than six sites | At most 0.49 in such a fleet, by calculation |
+
+In a calculation with 3,000 rounds of counts that are drawn anew from 50 to 1,500, the rule without its last condition exceeded 0.5 in 5% to 6% of the rounds of three sites, in 0.1% of the main benchmark's, and in none of the 4,000-peer fleet's.
+
+**Rejected: coarser steps for slow uplinks,** paid for by finer ones on fast uplinks. In the same calculation, the slowest upload of the main benchmark fell from 4.7 to 4.1 s. But 0.8% of its rounds exceeded 0.5, and 15% with one slow site among three.
+
+## CPU time
+Per 20M values, or per 1M where stated, on one core of a loaded machine. The load varied, so only the large ratios are reliable.
+
+| change | before | after |
+| --- | --- | --- |
+| Verify a checksum with a BLAS dot product, and without the magnitudes | 36 ms | 21 ms |
+| 16 chunks instead of 31 for 1M values, lists instead of small arrays, and reused Zstandard contexts: decode 1M values | 11 ms | 1.9 ms |
+| The same: encode an update of 1M values | 35 ms | 11 ms |
+| One thread instead of three: sum two updates, and round the result | 1.18 s, in 1.01 s of wall time | 0.65 s, in 0.74 s |
+| No second computation of a sum whose tensors all have rounding errors: a hub sums 300 batches of 1M values | 1.2 s | 0.83 s |
+
+The first three, with the second rule for the step, took the main benchmark from 13.6 s (12.5 to 15.0) to 12.0 s (11.5 to 12.0), and its CPU time per peer from 3.3 to 2.6 s, in three alternated runs on an idle machine.
+
+**A wrong guess: threads.** NumPy releases the GIL, but a call on 32K values takes 10 microseconds. Three threads made 15,000 context switches for a hub's shard, and took three times the CPU time and more wall time.
+Blocks of 256K values did not help. So a sum runs in one thread, and received chunks are verified one at a time.
+
+**Not built: adding chunks as they arrive.** It would remove that 0.8 s after the close. But the weights are known only then, a batch that misses the close would have to be subtracted, and the float64 accumulator is a whole model on each of two hubs.
+Summing in float32 would widen the checksum's worst-case tolerance beyond the effect of one missing batch in 300.
+
+## Kept
+The read-back, the spare files, the second norm and the cross-check of a batch stay, for the reasons in [what-can-be-deleted.md](what-can-be-deleted.md). The second norm costs 6 ms, and the read-back of a compact vector reads an eighth of a model.
