@@ -401,6 +401,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 
 - [8-bit batches](eight-bit-batches.md)
 - [The chunk format](chunk-format.md)
+- [Encoded vectors, from the box to the hub](encoded-vectors.md)
 - [Does anything but the archive grow?](soak.md)
 - [Does the fleet learn as well as a central server?](learning.md)
 - [Empty rounds raised the peak](peak-in-empty-rounds.md)

@@ -120,8 +120,8 @@ def test_partial_copy_of_another_encoding_is_replaced(monkeypatch):
 def test_no_payload_between_sites_is_raw(monkeypatch, precision, trained_count, is_remote):
     initialize_upload, fetch_sum, fetched_chunks = Upload.__init__, ShardReducer._fetch_sum, []
 
-    def place_on_next_site(upload, context, current_plan, transfers, vector):
-        initialize_upload(upload, context, current_plan, transfers, vector)
+    def place_on_next_site(upload, context, current_plan, transfers, *arguments):
+        initialize_upload(upload, context, current_plan, transfers, *arguments)
         upload._shard_owners = [(context.peer_id + 2) % 7] * len(transfers.chunk_layout.chunks)
 
     def record_fetch(reducer, shard_owner, terms, chunks):

@@ -19,8 +19,8 @@ def test_17_groups_are_summed_correctly_and_at_most_16_at_a_time(monkeypatch):
     initialize_upload, sum_group = Upload.__init__, ShardReducer._sum_group
     active_counts, observed_counts, shard_maps = Counter(), set(), set()
 
-    def place_on_next_peer(upload, context, current_plan, transfers, vector):
-        initialize_upload(upload, context, current_plan, transfers, vector)
+    def place_on_next_peer(upload, context, current_plan, transfers, *arguments):
+        initialize_upload(upload, context, current_plan, transfers, *arguments)
         upload._shard_owners = [(context.peer_id + 1) % 34] * len(transfers.chunk_layout.chunks)
 
     async def count_groups(reducer, shard_map, terms, chunks):

@@ -124,11 +124,9 @@ class ChunkCodec:
                 inputs, outputs = (
                     self._get_values(index, item, *bounds[piece : piece + 2]) for item in (source, output)
                 )
-                variance = quantization.round_values(inputs, step, rng, codes[code_count:], outputs)
-                variances[self._rounded_indices[tensors][piece]], code_count = (
-                    variance,
-                    code_count + len(inputs),
-                )
+                start, code_count = code_count, code_count + len(inputs)
+                variance = quantization.round_values(inputs, step, rng, codes[start:code_count], outputs)
+                variances[self._rounded_indices[tensors][piece]] = variance
             encoded_codes = entropy.encode_codes(codes[:code_count])
         frame = entropy.compress_frame(table.tobytes())
         header = _HEADER.pack(len(frame), len(encoded_codes))
