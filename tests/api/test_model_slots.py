@@ -32,6 +32,7 @@ def test_stalled_fetches_are_limited_to_two_and_do_not_delay_a_held_model():
 
         peer = mock.MagicMock(get_model=get_model, has_model=lambda number: number == HELD_ROUND)
         peer.find_record_hash.return_value = bytes(16)
+        peer.get_config.return_value = {}
         application = web.Application()
         application.add_routes(Routes(peer, CollectorRegistry()).list_definitions())
         async with TestClient(TestServer(application)) as client, asyncio.timeout(20):
@@ -133,6 +134,7 @@ def test_download_is_aborted_only_without_progress(monkeypatch, is_stalled):
     async def run_script():
         peer = mock.MagicMock(get_model=mock.AsyncMock(return_value=model))
         peer.find_record_hash.return_value = bytes(16)
+        peer.get_config.return_value = {}
         routes = Routes(peer, CollectorRegistry()).list_definitions()
         async with serve_api(routes, "token", "127.0.0.1", 0) as port:
             return await asyncio.to_thread(download_model, port)
