@@ -94,7 +94,11 @@ def run_wipe_under_pin():
         wiped.wipe_disk()
         reimaged.restore_unused_bundle()
         simulation.wait_for_round(9)
+        cut_id = simulation.partition([wiped, reimaged], simulation.hosts[:-2])
         simulation.start_all()
+        simulation.run_for(20)
+        assert not any(host.disk.files.find_inode(store.STABLE_PATH) for host in (wiped, reimaged))
+        simulation.heal_partition(cut_id)
         wait_for_served_round(simulation, 2, simulation.hosts)
         simulation.finish()
 
