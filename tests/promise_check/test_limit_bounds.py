@@ -2,6 +2,7 @@
 
 import random
 
+import numpy as np
 import pytest
 
 from hubfleet.aggregation.limits import _compute_median_ratio
@@ -25,7 +26,7 @@ def test_bounds_contain_the_ratio_of_the_peers(ratio):
         intervals = [
             Interval(value / rng.choice((1, 1.003)), value * rng.choice((1, 1.2))) for value in values
         ]
-        actual = _compute_median_ratio(values, ratio)
+        actual = _compute_median_ratio(np.array(values, float), ratio)
         low, high = _bound_median_ratio(ratio, intervals)
         assert low <= actual <= high * (1 + 1e-12)
         assert ratio != 100 or actual <= 100 * _compute_widening(values) * (1 + 1e-12)
