@@ -3,7 +3,7 @@
 import itertools
 
 from hubfleet.context import PeerContext
-from hubfleet.ledger.bitmap import has_bit
+from hubfleet.ledger.bitmap import has_bit, list_bits
 
 NEWEST_COUNT = 8
 MAX_SEARCH_SIZE = 128
@@ -62,16 +62,14 @@ class PeerSearch:
         Peers that cannot dial each other need a link each, and one searcher neither dials nor keeps that many.
         A searcher's site may be unable to dial too, so each share has two searchers, half of the fleet apart.
         """
-        context, live_peers = self._context, self._live_peers
-        searchers = [
-            peer_id
-            for peer_id, successor in itertools.pairwise(peer_ids + peer_ids[:1])
-            if has_bit(live_peers, peer_id) and has_bit(live_peers, successor)
-        ]
+        context, live_ids = self._context, set(list_bits(self._live_peers))
+        absent = list(itertools.filterfalse(live_ids.__contains__, peer_ids))
+        pairs = itertools.pairwise(peer_ids + peer_ids[:1]) if absent else ()
+        searchers = [peer_id for peer_id, successor in pairs if peer_id in live_ids and successor in live_ids]
         if context.peer_id not in searchers:
             return []
-        absent = [peer_id for peer_id in peer_ids if not has_bit(live_peers, peer_id)]
-        searchers.sort(key=lambda peer_id: context.roster.by_id[peer_id].site)
+        by_id = context.roster.by_id
+        searchers.sort(key=lambda peer_id: by_id[peer_id].site)
         index, count = searchers.index(context.peer_id) + context.ledger.round, len(searchers)
         return absent[index % count :: count] + absent[(index + count // 2) % count :: count]
 
