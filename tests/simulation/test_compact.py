@@ -1,13 +1,18 @@
 """Random runs in the compact precision, and the planted bugs that its checks must find."""
 
+import asyncio
+import io
+
 import numpy as np
 import pytest
 
-from hubfleet.codec import quantization
+from hubfleet.codec import entropy, quantization
 from hubfleet.ledger.roster import Precision, Settings
 from simulator import FleetConfig, Simulation, Violation, create_sites
 from simulator import workload as workload_module
 from simulator.runner import FIRST_COMPACT_SEED, run_seed
+from tests.simulation.fleets import create_config, find_host_with_role, predict_relay_ids, run_to_round
+from tests.simulation.test_faulty_machines import list_accused
 
 CONFIG = FleetConfig(
     create_sites(3, 2, 1),
@@ -30,6 +35,34 @@ def test_switches_with_pending_updates_have_no_violation(seed):
     assert 0 < result.compact_round_count < result.round_count
 
 
+@pytest.mark.parametrize("role", ["relay", "hub", "coordinator"])
+@pytest.mark.parametrize("kernel", ["encode_codes", "decode_codes"])
+def test_wrong_coding_is_not_committed_and_only_its_peer_is_named(kernel, role, monkeypatch):
+    settings = Settings(round_period=0.0, collect_timeout=180.0, precision=Precision.COMPACT)
+    config = create_config(create_sites(3, 3, 3, 3), settings=settings, dense_value_count=2**16)
+    relay_ids, timeline = predict_relay_ids(config, 1, base_round=1), io.StringIO()
+    function = getattr(entropy, kernel)
+    with Simulation(config, 1, timeline, True) as simulation:
+        run_to_round(simulation, 1)
+        simulation.run_for(1.0)
+        host = find_host_with_role(simulation, role, relay_ids)
+        host.has_had_hardware_fault = True
+
+        def return_zeros(codes, *arguments):
+            if asyncio._get_running_loop() is not host.loop:
+                return function(codes, *arguments)
+            return 0 * function(codes, *arguments) if kernel == "decode_codes" else function(0 * codes)
+
+        with monkeypatch.context() as patches:
+            patches.setattr(entropy, kernel, return_zeros)
+            others = simulation.list_other_hosts([host])
+            simulation.wait_for_round(2, others)
+            simulation.run_until(lambda: 2 in simulation.history.views, 10, "the round's view")
+        simulation.finish()
+    assert {update.peer for update in simulation.history.views[2].updates} >= {item.name for item in others}
+    assert list_accused(timeline) == [host.name]
+
+
 def run_rounds():
     with Simulation(CONFIG) as simulation:
         simulation.start_all()
@@ -42,6 +75,7 @@ def plant_rounding(monkeypatch, get_dither):
     """The planted rounding reports its true squared error, so only its bias can show it."""
 
     def round_values(values, step, rng, codes, output):
+        codes = codes[: len(values)]
         codes[:] = np.floor(values / step + get_dither(rng, len(values)))
         quantization.scale_codes(codes, step, output)
         return float(np.square(output - values).sum())

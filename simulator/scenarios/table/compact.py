@@ -67,6 +67,9 @@ SCALE = 0.2
 SLOW_SITE = ALL[-2:]
 ROUND_SECONDS = 12.0
 """Of 80 MB on these links, without training time."""
+MAX_FAILOVER_SECONDS = 3.0
+MAX_OUTAGE_FACTOR = 1.5
+"""For the rounds of F2 and F3, and those after the return."""
 MAX_UPLOAD_SIZE, MAX_DOWNLOAD_SIZE = 0.1, 0.12
 """In models. A site's upload depends on its share of the round's samples."""
 MIN_SIZE = 0.04
@@ -129,9 +132,8 @@ def list_scenarios() -> Iterator[Scenario]:
 
 
 def _list_failure_scenarios() -> Iterator[Scenario]:
-    """Each fault starts while the slow site uploads. The round may also wait for a failure timeout, and a resend."""
+    """Each fault starts while the slow site uploads."""
     config = create_compact_config()
-    max_seconds = 2 * ROUND_SECONDS + config.settings.failure_timeout
     start = [*start_fleet(2), Mark(), WaitUntil(MaxSiteTraffic(SLOW_SITE) >= MIN_SIZE / 2, ROUND_SECONDS)]
     for role, hosts in (("hub", HUBS - COORDINATORS), ("coordinator", COORDINATORS)):
         yield Scenario(
@@ -142,7 +144,7 @@ def _list_failure_scenarios() -> Iterator[Scenario]:
                 Select(HUB, hosts, host_count=1),
                 Apply(Host.lose_power, HUB),
                 WaitForRound(3),
-                Expect(CommitGap(3, 3) <= max_seconds),
+                Expect(CommitGap(3, 3) <= ROUND_SECONDS + MAX_FAILOVER_SECONDS),
                 Expect(LateUpdateCount(ALL - HUB, 3, 3) == 0),
                 Finish(),
             ],
@@ -159,13 +161,13 @@ def _list_failure_scenarios() -> Iterator[Scenario]:
                 Select(TARGET, select),
                 fault,
                 WaitForRound(5),
-                Expect(CommitGap(3, 5) <= max_seconds),
+                Expect(CommitGap(3, 5) <= MAX_OUTAGE_FACTOR * ROUND_SECONDS),
                 Expect(LateUpdateCount(ALL - TARGET, 3, 5) == 0),
                 HealAll(),
                 Mark(),
                 expect_catch_up(5, TARGET, 20.0),
                 WaitForRound(Relative(3), ALL),
-                Expect(CommitGap(Relative(1)) <= max_seconds),
+                Expect(CommitGap(Relative(1)) <= MAX_OUTAGE_FACTOR * ROUND_SECONDS),
                 Expect(PendingCount(ALL) == 0),
                 Finish(),
             ],
