@@ -63,7 +63,7 @@ def plant_missing_state_fsync(monkeypatch):
 
 
 def plant_missing_ledger_check(monkeypatch):
-    monkeypatch.setattr(SettledKeys, "add", lambda self, updates, round_number, max_staleness: self)
+    monkeypatch.setattr(SettledKeys, "add", lambda self, *arguments: self)
 
 
 def plant_expiry_with_the_window(monkeypatch):
