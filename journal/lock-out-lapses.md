@@ -19,3 +19,9 @@ refuses them until it hears a quorum. Other drains have [a marker of their own](
 **Limit.** Removed boxes that have never reached a member still acknowledge updates, which `--accept-update-loss` abandons.
 
 **Test.** `test_removed_peers_acknowledge_nothing_once_they_are_locked_out`, `test_locked_out_peer_acknowledges_no_retry`
+
+## A marker has no roster version
+
+A lease from the marker took the version of the stored ledger, and ended once a newer roster and a quorum's heartbeat had arrived. But the state file can lag the marker, so
+the open round may hold the marker's change. New record hashes exposed it in the simulator: a neighbour relayed a heartbeat from 70 ms before a partition, and the restarted peer
+acknowledged an update. That lease now only expires, which costs a peer that restarts during a drain 4 failure timeouts and one commit.

@@ -9,6 +9,7 @@ no later round can hold the change. A marker file carries it across a restart.
 """
 
 import asyncio
+import sys
 from collections.abc import Callable, Hashable
 from contextlib import suppress
 from functools import partial
@@ -113,7 +114,9 @@ class UpdateDrain:
             with suppress(OSError):  # An unreadable marker counts as the stricter one.
                 self._marker = await disk.run(lambda: disk.read(MARKER_PATH))
             leaving = [] if self._marker else [self._context.peer_id]
-            self._start_lease(MARKER_PATH, frozenset(leaving), may_be_denial=True)
+            lease = self._start_lease(MARKER_PATH, frozenset(leaving), may_be_denial=True)
+            # The state file may lag the marker, so the change may be for any later version. The lease only expires.
+            lease.roster_version = sys.maxsize
 
     def _build_marker(self) -> bytes | None:
         if self.is_leaving:
