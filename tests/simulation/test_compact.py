@@ -37,7 +37,7 @@ def test_switches_with_pending_updates_have_no_violation(seed):
 
 @pytest.mark.parametrize("role", ["relay", "hub", "coordinator"])
 @pytest.mark.parametrize("kernel", ["encode_codes", "decode_codes"])
-def test_wrong_coding_is_not_committed_and_only_its_peer_is_named(kernel, role, monkeypatch, request):
+def test_wrong_coding_is_not_committed_and_only_its_peer_is_named(kernel, role, monkeypatch):
     settings = Settings(round_period=0.0, collect_timeout=180.0, precision=Precision.COMPACT)
     config = create_config(create_sites(3, 3, 3, 3), settings=settings, dense_value_count=2**16)
     relay_ids, timeline = predict_relay_ids(config, 1, base_round=1), io.StringIO()
@@ -59,11 +59,29 @@ def test_wrong_coding_is_not_committed_and_only_its_peer_is_named(kernel, role, 
             simulation.wait_for_round(2, others)
             simulation.run_until(lambda: 2 in simulation.history.views, 10, "the round's view")
         simulation.finish()
-    assert set(list_accused(timeline)) <= {host.name}
-    if kernel == "encode_codes":
-        reason = "a relay that encodes wrongly defers the updates of its site"
-        request.applymarker(pytest.mark.xfail(strict=False, raises=AssertionError, reason=reason))
     assert {update.peer for update in simulation.history.views[2].updates} >= {item.name for item in others}
+    assert list_accused(timeline) == [host.name]
+
+
+def test_relay_that_encodes_only_its_sums_wrongly_delays_no_update(monkeypatch):
+    settings = Settings(round_period=0.0, collect_timeout=180.0, precision=Precision.COMPACT)
+    config = create_config(create_sites(3, 3, 3, 3), settings=settings, dense_value_count=2**16)
+    relay_ids, timeline = predict_relay_ids(config, 1, base_round=1), io.StringIO()
+    with Simulation(config, 1, timeline, True) as simulation:
+        run_to_round(simulation, 1)
+        simulation.run_for(1.0)
+        host = find_host_with_role(simulation, "relay", relay_ids)
+        host.has_had_hardware_fault = True
+        codec = host.peer.components.vector_store.codec
+        encode_chunks = codec.encode_chunks
+
+        def return_zeros(chunks, values, rounding, is_update=False):
+            run = encode_chunks(chunks, values, rounding, is_update)
+            return run if is_update else run._replace(chunks=[b""] * len(chunks))
+
+        monkeypatch.setattr(codec, "encode_chunks", return_zeros)
+
+        assert len(run_to_round(simulation, 2).updates) == 12
     assert list_accused(timeline) == [host.name]
 
 

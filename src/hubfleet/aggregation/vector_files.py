@@ -84,8 +84,9 @@ class Entry:
 class VectorFiles:
     """Every method blocks, and raises OSError unless it says otherwise."""
 
-    def __init__(self, disk: Disk, codec: VectorCodec) -> None:
+    def __init__(self, disk: Disk, codec: VectorCodec, peer_id: int) -> None:
         self.can_read = True
+        self._peer_id = peer_id
         self._disk = disk
         self._codec = codec
         self._verification_lock = threading.Lock()
@@ -127,6 +128,9 @@ class VectorFiles:
                 if codec.matches_checksum(chunks, codec.decode_stream(chunk_layout, chunks, data), checksum):
                     entry.verified_chunks.update(chunks)
                     continue
+            if entry.kind == VectorKind.UPDATE and entry.manifest.updates[0].peer == self._peer_id:
+                self.can_read = False
+                raise ReadBackError("the encoding of its own update does not match its checksum")
             raise CorruptionError(CHECKSUM_ERROR_REASON)
 
     def read_blocks(self, entry: Entry, blocks: range) -> bytes:

@@ -101,7 +101,7 @@ class VectorStore:
         self._probe_disk = probe_disk
         self._current_plan = current_plan
         self._commit_time = self._space_error_time = -math.inf
-        self._files = VectorFiles(context.disk, self.codec)
+        self._files = VectorFiles(context.disk, self.codec, context.peer_id)
         self._file_count = 0
         self._are_loaded_names_synced = True
         self._spare_files = SpareFiles(context.disk, UPDATE_DIRECTORY, SPARE_FILE_COUNT, syncs_removal=False)

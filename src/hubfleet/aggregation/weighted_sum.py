@@ -10,6 +10,7 @@ from typing import Self
 
 import msgspec
 
+from hubfleet.aggregation.encoding import WrongSumError
 from hubfleet.aggregation.manifest import Manifest
 from hubfleet.aggregation.vector_store import Entry, VectorStore
 from hubfleet.codec.checksum import Checksum, join_checksums
@@ -45,7 +46,7 @@ class WeightedSum:
             return self
         # The seed follows from the terms, so a peer that replaces this one can resume its upload.
         rounding = Rounding(step_ratio, self.manifest.id) if step_ratio else None
-        raw_layout, sizes = store.chunk_layout, list(store.chunk_layout.sizes)
+        codec, raw_layout, sizes = store.codec, store.chunk_layout, list(store.chunk_layout.sizes)
         rounded_chunks: list[Buffer] = []
         checksums: list[Checksum] = []
         # An exact sum with a raw term is raw too.
@@ -56,9 +57,11 @@ class WeightedSum:
         ]
 
         def encode_total(chunks: range, total: Buffer) -> None:
-            run = store.codec.encode_chunks(chunks, total, rounding)
+            run = codec.encode_chunks(chunks, total, rounding)
             sizes[chunks.start : chunks.stop] = map(len, run.chunks)
             if run.checksum:
+                if not codec.matches_checksum(chunks, codec.decode_chunks(chunks, run.chunks), run.checksum):
+                    raise WrongSumError("the encoding of its sum does not match its checksum")
                 rounded_chunks.extend(run.chunks)
                 checksums.append(run.checksum)
 
