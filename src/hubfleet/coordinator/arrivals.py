@@ -81,7 +81,7 @@ class ArrivalTracker:
         early_seconds = min(link_seconds, max(0.0, timing.open_time - timing.commit_time))
         upload_seconds = UPLOAD_MARGIN * max(link_seconds, intake_seconds) - early_seconds
         # Closing delays each further update by a round, and waiting delays those that have arrived.
-        excess_ratio = (in_transit_count - straggler_count) / arrived_count
+        excess_ratio = max(0, in_transit_count - straggler_count) / arrived_count
         round_seconds = max(timing.settings.round_period, now - timing.commit_time)
-        wait_seconds = max(timing.settings.request_timeout + upload_seconds, excess_ratio * round_seconds)
+        wait_seconds = timing.settings.request_timeout + upload_seconds + excess_ratio * round_seconds
         return max(self.flush_time, timing.open_time) + wait_seconds

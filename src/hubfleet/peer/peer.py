@@ -580,9 +580,8 @@ class Peer:
             (context.peer_id, base_round)
         )
         barrier = self.components.batch_barrier
-        # Where an upload outlasts a round, a second one would share the uplink with it, and delay both.
-        round_seconds = max(settings.round_period, settings.collect_timeout)
-        max_pending_count = 1 if barrier.estimate_upload_seconds() < round_seconds else 0
+        # Where an upload outlasts the period, a second one would share the uplink with it, and delay both.
+        max_pending_count = 1 if barrier.estimate_upload_seconds() < settings.round_period else 0
         if is_submitted or len(pending_rounds) > max_pending_count or context.roster.is_paused:
             return math.inf
         lead_seconds = self.schedule.estimate_lead_seconds(settings) + barrier.estimate_lead_seconds()
