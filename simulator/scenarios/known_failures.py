@@ -4,7 +4,6 @@ KNOWN_FAILURES: frozenset[str] = frozenset(
     {
         "capacity/sweep-100-percent",
         "capacity/sweep-100-percent-client-loops",
-        "compact/F3-two-sites-lose-power",
         "compact/coordinator-uplink-1.5-mbit-in-mid-spread",
         "failover/H2-fastest-sites-cut-others-slow",
         "failover/H3-hubs-receive-only-heartbeats",

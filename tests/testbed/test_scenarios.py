@@ -33,8 +33,9 @@ def run_scenario(command: list[str], expected_exit_code: int = 0) -> dict[str, A
 
 
 @pytest.mark.usefixtures("require_namespaces")
-def test_f1_hub_dies_holding_updates() -> None:
-    report = run_scenario(build_command("f1"))
+@pytest.mark.parametrize("precision", ["exact", "compact"])
+def test_f1_hub_dies_holding_updates(precision: str) -> None:
+    report = run_scenario(build_command("f1", f"settings.precision={precision}"))
 
     (fault,) = report["faults"]
     assert fault["held_update_count"] >= 3
@@ -61,6 +62,20 @@ def test_f3_sites_restart_together() -> None:
     assert fault["catch_up"]["rounds_behind"] >= 3
     assert fault["catch_up"]["seconds"] is not None
     assert min(fault["catch_up"]["site_down_in_m_per_model"].values()) >= 1
+
+
+@pytest.mark.usefixtures("require_namespaces")
+@pytest.mark.parametrize(
+    ("override", "max_size"),
+    [("settings.precision=compact", 0.25), ("load.trained_pattern=classifier.*", 0.1)],
+)
+def test_rounded_and_frozen_tensors_save_traffic(override: str, max_size: float) -> None:
+    """Control traffic and the tensors that stay exact are a large share of this model of 4 MB."""
+    report = run_scenario(build_command("main-shares", "fleet.parameter_count=1000000", override))
+
+    assert report["summary"]["down_without_hub_in_m"] < max_size
+    assert report["summary"]["slowest_up_in_m"] < max_size
+    assert (report["rounding"] is not None) == ("compact" in override)
 
 
 @pytest.mark.usefixtures("require_namespaces")
