@@ -152,13 +152,17 @@ def check_acknowledged(history: History) -> Iterator[str]:
 
 
 def check_trainers(history: History) -> Iterator[str]:
-    """`fit` gets its base round's weights, and is called again only after its last update is settled."""
+    """`fit` gets its base round's weights, and each update that another fit follows is included.
+
+    A trainer goes on beside one unsettled update, so the one before its last fit can outlast the run.
+    """
     weights_hashes = {event["round"]: event["weights_hash"] for event in history.events["model"]}
     included_keys = {(update["peer"], update["base_round"]) for update in history.included}
+    fits = [fit for fit in history.events["fit"] if fit["base_round"] in weights_hashes]
+    end_time = min((event["time"] for event in history.events["load_end"]), default=math.inf)
+    final_fits = {fit["peer"]: fit for fit in fits if fit["time"] > end_time}
     previous_fits = {}
-    for fit in history.events["fit"]:
-        if fit["base_round"] not in weights_hashes:
-            continue
+    for fit in fits:
         if fit["weights_hash"] != weights_hashes[fit["base_round"]]:
             yield f"the fit {get_update_key(fit)} got other weights than its base round's"
         if previous := previous_fits.get((fit["peer"], fit["process_id"])):
@@ -166,7 +170,8 @@ def check_trainers(history: History) -> Iterator[str]:
                 yield f"the fit {get_update_key(fit)} follows one for base round {previous['base_round']}"
             # A peer refuses the result of a fit that has outlasted the staleness window.
             is_refused = history.get_commit_time(history.get_last_round(previous["base_round"])) < fit["time"]
-            if (fit["peer"], previous["base_round"]) not in included_keys and not is_refused:
+            is_excused = is_refused or fit is final_fits.get(fit["peer"])
+            if (fit["peer"], previous["base_round"]) not in included_keys and not is_excused:
                 yield f"the trainer's update {get_update_key(previous)} is in no round"
         previous_fits[fit["peer"], fit["process_id"]] = fit
 

@@ -379,6 +379,16 @@ def test_every_check_has_a_doctored_record():
     assert {check_name for check_name, _ in EDITS} == set(CHECKS)
 
 
+@pytest.mark.parametrize(("missing_rounds", "is_violation"), [(range(30, 31), False), (range(29, 31), True)])
+def test_only_the_update_before_the_final_fit_may_outlast_the_run(missing_rounds, is_violation):
+    key = {"peer": "d", "base_round": LAST_ROUND, "sample_count": 7}
+    violations = find_violations(
+        add_event(kind="fit", time=302, **key, rms=RMS, process_id=1, weights_hash=f"weights-{LAST_ROUND}"),
+        edit_updates(missing_rounds, lambda updates: updates.pop(3)),
+    )
+    assert ("trainers" in violations) == is_violation
+
+
 def test_missing_update_is_excused_only_by_the_loss_of_two_copies():
     assert "acknowledged" in find_violations(DROP_UPDATE, lose_disk("a", ["a-4"]))
     assert "acknowledged" in find_violations(DROP_UPDATE, lose_disk("a", []), lose_disk("b", []))
