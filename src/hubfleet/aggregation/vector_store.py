@@ -193,7 +193,10 @@ class VectorStore:
                 self._unsynced_paths.discard(path)
             entry = await disk.run(lambda: self._files.read_update(path, evicts_cache=is_retry))
         except OSError as error:
-            if not is_retry:
+            is_replaced = (
+                key and key[1] < self._context.roster.last_replacement_round
+            )  # It has another layout.
+            if not (is_retry or is_replaced):
                 logger.warning("cannot load the update file %s: %s", path, error)
             if key:
                 self._unloaded_names[name] = isinstance(error, (CorruptionError, FileNotFoundError))
