@@ -27,4 +27,5 @@ With 16 chunks the download is 0.099 models, and a run takes 11 s. The codec's c
 0.75 of the mean, as among 4,000 peers, both by peers and by samples.
 
 **What the checks found.** With the site's step taken from the last round's sample counts, the bound of an ordinary round was 0.51 of the
-change in sites of 3, 2 and 1, up to 0.67 with uneven counts, and 0.86 after all counts had dropped. The limit is 0.5.
+change in sites of 3, 2 and 1, up to 0.67 with uneven counts, and 0.86 after all counts had dropped. The limit is 0.5. With the step taken from the
+roster, and capped in small fleets, `compact_random` and `compact_dtypes` pass. A relay whose entropy coder was wrong held its round for the whole collect timeout.

@@ -184,12 +184,12 @@ def read_forecast(capsys, roster, layout):
 
 
 def test_forecast_matches_the_main_benchmark(capsys):
-    roster = build_site_roster([(10, 30), (15, 100), *[(500, 500)] * 4])
+    roster = build_site_roster([(10, 30), (15, 100), *[(500, 500)] * 22])
 
     rows, is_recommended = read_forecast(capsys, roster, create_layout(20 * 10**6))
 
-    assert rows["exact"] == pytest.approx((92, 1500, 100), rel=0.15)
-    assert rows["compact"] == pytest.approx((11, 125, 30), rel=0.15)
+    assert rows["exact"] == pytest.approx((92, 1500, 105), rel=0.1)
+    assert rows["compact"] == pytest.approx((12, 130, 41), rel=0.1)
     assert is_recommended
 
 

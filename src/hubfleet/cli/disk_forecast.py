@@ -14,22 +14,26 @@ RECORD_BYTES_PER_UPDATE = 26
 TIME_UNITS = (("years", 365 * 86400), ("days", 86400), ("hours", 3600), ("minutes", 60))
 # Fitted to the main benchmark. See journal/round-forecast.md.
 WAN_OVERHEAD = 1.08
-PROCESSING_SECONDS_PER_BYTE = 4e-8
-WRITTEN_BATCH_COUNT = 2.5
+PROCESSING_SECONDS_PER_BYTE = 6e-8
+WRITTEN_BATCH_COUNT = 2.3
 MIN_SAVED_SECONDS = 10.0
 
 
 def print_round_forecast(roster: Roster, layout: Layout) -> None:
     """Print both precisions, for a site without a hub and without training time."""
     rows, seconds = [("PRECISION", "ROUND", "WAN_PER_SITE_AND_MONTH", "WRITTEN_PER_BOX_AND_DAY")], {}
+    replica_share = max(map(ReplicaPlacement(roster).get_share, roster.by_id))
+    symbol_share = compute_symbol_share(len(roster.members), layout.model_size)
     for precision in Precision:
         batch_size, change_size = estimate_round_sizes(layout, precision is Precision.COMPACT)
         link_seconds = WAN_OVERHEAD * compute_link_bound(roster, batch_size, change_size)
         seconds[precision] = link_seconds + PROCESSING_SECONDS_PER_BYTE * layout.vector_size
         rounds_per_day = 86400 / max(roster.settings.round_period, seconds[precision])
         wan = 30 * rounds_per_day * WAN_OVERHEAD * (batch_size + change_size)
-        stored_size = change_size if precision is Precision.COMPACT else layout.model_size
-        written = rounds_per_day * (WRITTEN_BATCH_COUNT * batch_size + stored_size + layout.model_size)
+        # Besides the stable path, a compact round writes a whole model only on its replicas.
+        model_count = 1 + symbol_share + (replica_share if precision is Precision.COMPACT else 1)
+        stored_size = model_count * layout.model_size + change_size * (precision is Precision.COMPACT)
+        written = rounds_per_day * (WRITTEN_BATCH_COUNT * batch_size + stored_size)
         rows.append((precision, f"{seconds[precision]:.1f} s", _format_bytes(wan), _format_bytes(written)))
     print_table(rows)
     saved_seconds = seconds[Precision.EXACT] - seconds[Precision.COMPACT]
