@@ -28,6 +28,8 @@ silent, and otherwise after the stall timeout. Any peer that has the hash under 
 
 Simulated, 80 MB, 17 peers in 10 sites, 6 of them at 10 and 50 Mbit/s, 300 s period: every stable path had the rollback after 15.2 s through a fast
 site, and 15.5 s through a slow one. The downlink alone needs 12.8 s. With 6 sites the figure was 3 to 10 s, and meant nothing: 5 of them were replicas.
+With 134 peers in 20 sites (one run each), a rollback through a slow site took 34 s, and a new file through a fast site 35 s, restarts included. A new file through a
+10 Mbit/s uplink, which needs 64 s, had no quorum after 90 s. On 6 real processes on loopback and a busy machine, a rollback of 80 MB took 6 s, and 12 to 14 s with another format.
 
 I expected the stall timeout to cover a model that fits no disk. It did not, within 300 s: a failed write is a storage error, which withdraws the peer's vote.
 And a model that fits once but not 16 times would commit and then stop the fleet. So a larger model is refused unless a quorum has its working space.
@@ -42,4 +44,4 @@ The layout is captured by some twenty components. Rather than swap it, a peer re
 | **Never adopt it: end the `Peer`, and pass the ledger to the next one** | Chosen. It equals a crash just before the commit arrives |
 
 A start from disk takes the same path: the first `Peer` has the provisioned format, reads the state file, and ends before it writes anything.
-The whole fleet restarts within a second, so every link is dialled again. That cost was not measured above 35 simulated peers.
+The whole fleet restarts within a second, so every link is dialled again. That cost was not measured above 134 simulated peers.
