@@ -40,17 +40,15 @@ def test_peer_that_a_firewall_keeps_from_the_coordinator_does_not_end_its_ballot
         def has_seen_refutation(host):
             return get_heartbeat(host).check_count > 0 and not host.peer.components.follower.is_suspected
 
+        async def repeat_suspicion(peer):
+            peer.components.follower.suspect_coordinator(peer.components.follower.heartbeat)
+
         async def close_link(peer):
             link.close()
 
         monkeypatch.setattr(NetworkInterface, "connect", connect_unless_rejected)
         simulation.call_peer(coordinator, close_link)
-        simulation.run_until(lambda: all(map(has_seen_refutation, followers)), 1, "the refutation")
         simulation.run_for(SETTINGS.failure_timeout)
-
-        async def repeat_suspicion(peer):
-            peer.components.follower.suspect_coordinator(peer.components.follower.heartbeat)
-
         for _ in range(10):
             simulation.call_peer(witness, repeat_suspicion)
             simulation.run_for(0.5)

@@ -235,7 +235,6 @@ def _list_hung_disk_scenarios() -> Iterator[Scenario]:
             WaitForTransfer(SITE_WITHOUT_HUB, is_wan=False),
             SetDiskLatency(RECEIVER, HUNG_SECONDS),
             WaitUntil(HostCount(RECEIVER - has_no_error) == 1, 120),
-            WaitUntil(LatestRound() == 1),
             expect_commit(2, 5),
             Expect(AbsentPeerCount(SiteOf(RECEIVER) - RECEIVER, 2, 2) == 0),
         ],

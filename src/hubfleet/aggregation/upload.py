@@ -36,9 +36,8 @@ from hubfleet.transport.progress import Progress
 logger = logging.getLogger(__name__)
 
 RETRY_HEARTBEATS = 0.25
-DEADLINE_FACTOR = (
-    3  # Of the median shard's duration. An uplink that sends the shards in turn needs twice that.
-)
+DEADLINE_FACTOR = 3
+"""Of the median shard's duration. An uplink that sends the shards in turn needs twice that duration."""
 
 
 class ReportSlowHub(Message, frozen=True):
@@ -244,24 +243,25 @@ class Upload:
                 del self._senders[owner]
 
     def _list_overdue_owners(self, plan: Plan) -> list[int]:
-        """The other shards show what the uplink can do, and the stated rates what a correct hub may need."""
+        """The other shards show what the uplink can do, and the stated rates what a well-connected hub may need."""
         context, transfers, now = self._context, self._transfers, get_time()
         remote = {owner: item for owner, (_, item) in self._senders.items() if not context.is_in_site(owner)}
         if now - self._current_plan.publish_time > MAX_PLAN_AGE_HEARTBEATS * context.heartbeat_interval:
             return []  # This site's link may be down.
-        size = transfers.get_size(self._vector)
+        hubs = [hub for hub in plan.hubs if hub in context.roster.well_connected] or plan.hubs
+        size = transfers.get_size(self._vector) * len(hubs) // len(plan.hubs)
         stated_seconds = max(
-            transfers.estimate_wan_seconds(), context.roster.estimate_intake_seconds(plan.hubs, size)
+            transfers.estimate_wan_seconds(), context.roster.estimate_intake_seconds(hubs, size)
         )
         overdue_owners = []
         for owner, (_, progress) in self._senders.items():
             durations = sorted(item.duration for other, item in remote.items() if other != owner)
             median_seconds = durations[(len(durations) - 1) // 2] if durations else stated_seconds
             timeout = max(DEADLINE_FACTOR * median_seconds, stated_seconds) + 2 * self._detector.hub_timeout
-            if owner in self._failing_owners and owner not in plan.hubs:
-                timeout = (
-                    context.settings.progress_window
-                )  # No plan excludes it before the batch is submitted.
+            if (
+                owner in self._failing_owners and owner not in plan.hubs
+            ):  # No plan excludes it before the submission.
+                timeout = context.settings.progress_window
             if progress.remaining_count and now - progress.start_time > self._deadline_factor * timeout:
                 overdue_owners.append(owner)
         return overdue_owners

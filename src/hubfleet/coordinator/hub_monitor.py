@@ -4,8 +4,6 @@ A liveness check is one flooded heartbeat, which every peer answers at once. So 
 shows which other peers have failed with it, and which can replace it. It also refutes a suspicion of the coordinator.
 """
 
-import asyncio
-import contextlib
 import logging
 
 from hubfleet.consensus.messages import Heartbeat
@@ -14,8 +12,6 @@ from hubfleet.coordinator.round import Round
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.overlay.failure_detector import FailureDetector
 from hubfleet.runtime.tasks import Signal, get_time, run_until_first
-from hubfleet.transport.black_holes import Probe
-from hubfleet.transport.exit_probe import is_refusing_connections
 
 logger = logging.getLogger(__name__)
 
@@ -33,18 +29,12 @@ class HubMonitor:
 
     async def run(self, previous: Heartbeat | None) -> None:
         """previous is the last heartbeat of an earlier ballot of this round."""
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._ping_late_hubs(tasks))
-            if previous:
-                for hub in self._list_hubs():
-                    tasks.create_task(self._probe_exit(hub))
-                if previous.has_quorum and not previous.is_stepping_down:
-                    tasks.create_task(self._back_off_if_alive(previous.coordinator))
-            while True:
-                suspect = await self._wait_for_suspect()
-                if suspect is not None:
-                    await self._check_liveness(suspect)
-                    tasks.create_task(self._back_off_if_alive(suspect))
+        if previous and previous.has_quorum and not previous.is_stepping_down:
+            self._context.tasks.spawn(self._back_off_if_alive(previous.coordinator))
+        while True:
+            if (suspect := await self._wait_for_suspect()) is not None:
+                await self._check_liveness(suspect)
+                self._context.tasks.spawn(self._back_off_if_alive(suspect))
 
     def _list_hubs(self) -> list[int]:
         return [hub for hub in self._round.assignment.hubs if hub != self._context.peer_id]
@@ -57,12 +47,14 @@ class HubMonitor:
             await self._changed.wait_until(lambda: self._list_hubs() != hubs)
             return None
 
-        unreachable_peers = self._round.assignment.unreachable_peers & ~self._liveness.checked_peers
-        suspicions = [
-            detector.wait_for_suspicion(hub, lambda: detector.hub_timeout)
-            for hub in hubs
-            if not has_bit(unreachable_peers, hub)
-        ]
+        async def monitor_hub(hub: int) -> int | None:
+            """A heartbeat response passes through several peers, any of which may stall, so pings count too."""
+            return await detector.wait_for_suspicion(
+                hub, lambda: detector.hub_timeout, lambda: self._liveness.add_live_peer(hub, get_time())
+            )
+
+        lost_peers = self._round.assignment.unreachable_peers & ~self._liveness.checked_peers
+        suspicions = [monitor_hub(hub) for hub in hubs if not has_bit(lost_peers, hub)]
         return await run_until_first(wait_for_other_hubs(), *suspicions)
 
     async def _check_liveness(self, suspect: int) -> None:
@@ -74,13 +66,15 @@ class HubMonitor:
         logger.debug("hub %s does not answer a ping", context.get_name(suspect))
         self._round.start_liveness_check()
         self._changed.notify()
+        check_count = liveness.check_count
         if not await self._changed.wait_until(
             lambda: context.roster.is_quorum(liveness.checked_peers), context.settings.failure_timeout
         ):
             return
         seconds = get_time() - start_time
         timeout = max(seconds, self._detector.confirmation_timeout - seconds)
-        if not await self._changed.wait_until(lambda: has_bit(liveness.checked_peers, suspect), timeout):
+        is_refuted = await self._changed.wait_until(lambda: has_bit(liveness.checked_peers, suspect), timeout)
+        if not is_refuted and liveness.check_count == check_count:
             self._round.assignment.unreachable_peers |= context.roster.bitmap & ~liveness.checked_peers
             liveness.expire_unchecked_peers()
             self._changed.notify()
@@ -90,24 +84,3 @@ class HubMonitor:
             lambda: has_bit(self._liveness.checked_peers, suspect), self._context.settings.failure_timeout / 2
         ):
             self._detector.record_false_suspicion()
-
-    async def _probe_exit(self, hub: int) -> None:
-        """What ended the previous coordinator may have ended hub too."""
-        if await is_refusing_connections(self._context.messenger, hub):
-            self._round.assignment.unreachable_peers |= 1 << hub
-
-    async def _ping_late_hubs(self, tasks: asyncio.TaskGroup) -> None:
-        """A response passes through several peers, any of which may stall. So a late hub is asked directly."""
-
-        async def ping_hub(hub: int) -> None:
-            with contextlib.suppress(OSError):
-                await self._context.messenger.call(hub, Probe(b""), bytes)
-                self._liveness.add_live_peer(hub, get_time())
-
-        interval = self._context.heartbeat_interval
-        while True:
-            await asyncio.sleep(interval / 2)
-            recent_peers = self._liveness.get_live_peers(get_time(), max_age=1.5 * interval)
-            for hub in self._list_hubs():
-                if not has_bit(recent_peers, hub):
-                    tasks.create_task(ping_hub(hub))

@@ -18,8 +18,7 @@ from hubfleet.membership.pending_change import ProposeChange
 from hubfleet.overlay.plan import Plan
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, get_time, run_until_first
-from hubfleet.transport.channel import Channel, RefusedError
-from hubfleet.transport.exit_probe import is_refusing_connections
+from hubfleet.transport.channel import RefusedError
 from hubfleet.transport.messenger import Reply
 from hubfleet.updates.pending_keys import ReportLostUpdate
 
@@ -49,7 +48,6 @@ class RoundDriver:
             components.follower.suspected,
             components.elevator.changed,
         )
-        components.links.down_callbacks.append(self._on_link_down)
         components.follower.deliver_response = self._on_response
         components.follower.heartbeat_received.subscribe(self._on_heartbeat)
         components.follower.suspected.subscribe(self._wake_coordinator)
@@ -219,16 +217,6 @@ class RoundDriver:
     def _wake_coordinator(self) -> None:
         if self.coordinator:
             self.coordinator.changed.notify()
-
-    def _on_link_down(self, channel: Channel) -> None:
-        follower = self._components.follower
-
-        async def probe_coordinator(heartbeat: Heartbeat) -> None:
-            if await is_refusing_connections(self._context.messenger, heartbeat.coordinator):
-                follower.suspect_coordinator(heartbeat)
-
-        if follower.heartbeat and follower.heartbeat.coordinator == channel.peer_id and not channel.is_open:
-            self._context.tasks.spawn(probe_coordinator(follower.heartbeat))
 
     def _on_ledger_changed(self) -> None:
         self._failed_site = None

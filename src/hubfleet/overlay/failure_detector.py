@@ -17,6 +17,7 @@ MIN_TIMEOUT_SECONDS = 1.0
 MIN_TIMEOUT_HEARTBEATS = 0.5
 RESEND_SHARE = 0.5  # Of the time for sending a failed peer's chunks again.
 BACKOFF_FACTOR = 1.5
+MAX_BACKOFF = 8.0  # Every timeout is then beyond failure_timeout.
 DECAY_PER_ROUND = 0.95
 
 
@@ -39,30 +40,17 @@ class FailureDetector:
     @property
     def confirmation_timeout(self) -> float:
         """How long a suspect has to answer through the overlay."""
-        return min(self.hub_timeout / 2, self._context.heartbeat_interval)
+        return min(self.hub_timeout / 2, self.backoff * self._context.heartbeat_interval)
 
     def _compute_timeout(self, resend_seconds: float) -> float:
         min_timeout = max(MIN_TIMEOUT_SECONDS, MIN_TIMEOUT_HEARTBEATS * self._context.heartbeat_interval)
         return self.backoff * max(min_timeout, RESEND_SHARE * resend_seconds)
 
     def record_false_suspicion(self) -> None:
-        if self.hub_timeout < self._context.settings.failure_timeout:
-            self.backoff *= BACKOFF_FACTOR
+        self.backoff = min(MAX_BACKOFF, BACKOFF_FACTOR * self.backoff)
 
     def _decay_backoff(self) -> None:
         self.backoff = max(1.0, DECAY_PER_ROUND * self.backoff)
-
-    async def _ping(self, peer_id: int, timeout: float) -> bool:
-        """Return whether peer_id answers within timeout."""
-        context = self._context
-        try:
-            async with asyncio.timeout(timeout):
-                await context.messenger.call(
-                    peer_id, Probe(b""), bytes, may_forward=not context.is_in_site(peer_id)
-                )
-        except OSError:
-            return False
-        return True
 
     async def wait_for_relay_failure(self, peer_id: int, get_upload_seconds: Callable[[], float]) -> None:
         """Return once a peer of this site has missed two pings in quick succession. It is silent, or very slow."""
@@ -77,17 +65,25 @@ class FailureDetector:
                 return
             miss_time = get_time()
 
-    async def wait_for_suspicion(self, peer_id: int, get_timeout: Callable[[], float]) -> int:
-        """Return peer_id once a ping has taken half of get_timeout(). The other half is for a confirmation.
+    async def wait_for_suspicion(
+        self, peer_id: int, get_timeout: Callable[[], float], on_response: Callable[[], None] = lambda: None
+    ) -> int:
+        """Return peer_id once a ping fails, or takes half of get_timeout(). The other half is for a confirmation.
 
         Pings start one progress_window before the round opens, so an idle fleet sends none.
         """
+        context, may_forward = self._context, not self._context.is_in_site(peer_id)
         while True:
-            settings, timeout, open_time = self._context.settings, get_timeout(), self._get_open_time()
-            idle_seconds = (math.inf if open_time is None else open_time) - get_time()
-            if idle_seconds > settings.progress_window or timeout >= settings.failure_timeout:
-                await asyncio.sleep(settings.heartbeat_interval)
+            timeout, open_time = get_timeout(), self._get_open_time()
+            if open_time is None or open_time - get_time() > context.settings.progress_window:
+                await asyncio.sleep(context.heartbeat_interval)
                 continue
-            await asyncio.sleep(timeout / 4)
-            if not await self._ping(peer_id, timeout / 2):
+            await asyncio.sleep(min(timeout / 4, self.backoff * context.heartbeat_interval / 2))
+            try:
+                async with asyncio.timeout(timeout / 2):
+                    await context.messenger.call(
+                        peer_id, Probe(b""), bytes, may_forward=may_forward, extra_timeout=timeout
+                    )
+            except OSError:
                 return peer_id
+            on_response()
