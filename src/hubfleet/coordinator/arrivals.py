@@ -18,6 +18,8 @@ STRAGGLER_SHARE = 0.05
 GRACE_SHARE = 0.25
 """Of the time from the opening until only stragglers train. One heartbeat more covers the age of the flags."""
 UPLOAD_MARGIN = 1.25
+ARRIVAL_MARGIN = 1.5
+"""Times the wait for the latest accepted batch. Slow disks or CPUs delay every site, which no link rate explains."""
 
 
 class ArrivalTracker:
@@ -72,8 +74,9 @@ class ArrivalTracker:
         straggler_count = int(STRAGGLER_SHARE * self._liveness.get_live_peers(now).bit_count())
         if not (straggler_count and arrived_count) or self.flush_time == math.inf:
             return math.inf
+        start_time = max(self.flush_time, timing.open_time)
         if not (in_transit_count := self.count_in_transit(admission, now)):
-            return max(self.flush_time, timing.open_time)
+            return start_time
         size = sum(admission.accepted[0].chunk_sizes) or timing.vector_size
         link_seconds = size / self._uplink_bytes_per_second
         intake_seconds = timing.ledger.roster.estimate_intake_seconds(hubs, size)
@@ -81,7 +84,7 @@ class ArrivalTracker:
         early_seconds = min(link_seconds, max(0.0, timing.open_time - timing.commit_time))
         upload_seconds = UPLOAD_MARGIN * max(link_seconds, intake_seconds) - early_seconds
         # Closing delays each further update by a round, and waiting delays those that have arrived.
-        excess_ratio = max(0, in_transit_count - straggler_count) / arrived_count
+        excess_ratio = (in_transit_count - straggler_count) / arrived_count
         round_seconds = max(timing.settings.round_period, now - timing.commit_time)
-        wait_seconds = timing.settings.request_timeout + upload_seconds + excess_ratio * round_seconds
-        return max(self.flush_time, timing.open_time) + wait_seconds
+        wait_seconds = max(timing.settings.request_timeout + upload_seconds, excess_ratio * round_seconds)
+        return start_time + max(wait_seconds, ARRIVAL_MARGIN * (timing.submit_time - start_time))
