@@ -42,10 +42,29 @@ those below it, so the site still sends one batch. That replaces the relay's own
 | The flush moves the plan's deadline | Not built. Senders report a hub as slow by that deadline, and relays would drop updates that are on the LAN |
 
 Closing delays each missing update by a round, and waiting delays those that have arrived. So a round waits 1% of its length for each 1% that is missing beyond the stragglers,
-and needs no rule for a failure that holds up most sites. The collect timeout and the limits of P5 still bound every close.
+and needs no rule for a failure that holds up most sites. That was not enough with disks of 10 MB/s everywhere, where a third of the updates missed a round. Adding that wait to the
+stated upload time still lost some, and let one slow site cost a fleet of 22 five seconds more. The round now also waits 1.5 times as long as its latest batch needed. The collect timeout and the limits of P5 still bound every close.
 
 ## Training beside an unsettled update
 A late box used to sit out the next round. It now trains, and tells its relay and the coordinator so; otherwise its stale update would count as its contribution, and it would be late again.
 Two exceptions came from tests:
-- Where an upload outlasts a round, two batches leave from different peers and share the uplink. An update that needed three uploads of 200 s was then not included within 960 s.
+- Where an upload outlasts the period, two batches leave from different peers and share the uplink. An update that needed three uploads of 200 s was then not included within 960 s.
+  Comparing the upload with the collect timeout failed while a slow link was not yet measured. So without a period, a trainer still waits for its update to settle.
 - An operator's change commits a round without moving the next opening. A box that was training at that time must not start again for the same opening, or the round would wait for it.
+
+## Measurements
+One run each, of 2 rounds unless stated, at the 300 s period. All predate the wait for the latest batch. The latencies leave out the stragglers and the slow site. 4 MB stands for the codec's bytes.
+The simulated rows come from `python -m benchmarks.latency`, with a drawn history of 20, and without CPU time. The real ones had a history of 1 to 3, on a machine at a load average of 60 to 90.
+
+| fleet | case | p50 / p99, s | p99 from the start of training, s | in their first round |
+| --- | --- | --- | --- | --- |
+| simulated, 200 peers, 4 MB | ±10% | 8.6 / 15.9 | 75 | 100% |
+| the same | 1% hung or five times slower, and a one-box site falls to 1 Mbit/s | 19.8 / 26.4 | 87 | 100% |
+| simulated, 150 peers, 4 MB | a deviation of 10% | 14.3 / 31.4 | 83 | 99.7% |
+| simulated, 100 peers, 80 MB, 3 rounds | ±10%, a history of 2 to 4 | 34.1 / 103.1 | 144 | 100% |
+| simulated, 110 peers, 80 MB | 2% stragglers, and a site falls to 1 Mbit/s | 60.2 / 122.8 | 183 | 100% |
+| real, 200 peers, 4 MB, round 2 | a site of two at a stated 1 Mbit/s | 24.8 / 32.6 | 96 | 100% |
+| the same, round 3 | also two hung trainers | 18.8 / 26.2 | 87 | 100%, and the slow site |
+
+With stragglers at 4 MB, every site had all its updates included, and the slow one each a round late. At 80 MB the slow box's update was not yet acknowledged when the run ended.
+The 24 real peers of [performance.md](../docs/performance.md) miss the exact precision's target. Their worst site is a lone box with 10 and 30 Mbit/s, whose links alone need 85 s. I did not trace the rest.
