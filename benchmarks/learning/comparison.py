@@ -54,21 +54,22 @@ def run_comparison(arguments: argparse.Namespace) -> dict[str, Any]:
     directory.mkdir(parents=True, exist_ok=True)
     methods = dict.fromkeys(["centralized", *arguments.methods])
     paths = {(m, seed): directory / f"{m}-{seed}.json" for m in methods for seed in arguments.seeds}
-    missing = []
+    missing, prefix = [], "small_" if arguments.small else ""
+    options = {"overrides": arguments.overrides, "is_small": arguments.small}
     for (method, seed), path in paths.items():
         if not path.exists():
             missing.append((method, seed))
-        elif json.loads(path.read_bytes())["overrides"] != arguments.overrides:
-            sys.exit(f"{path} was computed with other --set options; use another result directory")
+        elif not options.items() <= json.loads(path.read_bytes()).items():
+            sys.exit(f"{path} was computed with other --set or --small options; use another result directory")
 
     def write_result(key: tuple[str, int], result: Mapping[str, Any]) -> None:
-        paths[key].write_text(json.dumps({"overrides": arguments.overrides, **result}))
+        paths[key].write_text(json.dumps({**options, **result}))
 
     with create_process_pool() as pool:
         futures = {}
         for method, seed in missing:
             if method in REFERENCES:
-                scenario = read_seeded_scenario("fleet", seed, arguments.overrides)
+                scenario = read_seeded_scenario(f"{prefix}fleet", seed, arguments.overrides)
                 task = Task.from_scenario(scenario)
                 futures[method, seed] = pool.submit(REFERENCES[method], task, count_rounds(scenario))
         for key, future in futures.items():
@@ -76,7 +77,7 @@ def run_comparison(arguments: argparse.Namespace) -> dict[str, Any]:
     for method, seed in missing:
         if method not in REFERENCES:
             print(f"{method}, seed {seed}", file=sys.stderr, flush=True)
-            scenario = read_seeded_scenario(method, seed, arguments.overrides)
+            scenario = read_seeded_scenario(prefix + method, seed, arguments.overrides)
             write_result((method, seed), run_fleet(scenario).summary)
 
     results = {key: json.loads(path.read_bytes()) for key, path in paths.items()}
@@ -91,5 +92,6 @@ if __name__ == "__main__":
     parser = create_parser(__doc__)
     parser.add_argument("result_directory", type=Path)
     parser.add_argument("--methods", nargs="+", choices=METHODS, default=METHODS, help="(all)")
+    parser.add_argument("--small", action="store_true", help="24 peers for 200 rounds, not 200 for 60")
     parser.add_argument("--plot", type=Path, help="write the curves to this image file; needs matplotlib")
     run_command(run_comparison, parser.parse_args())

@@ -49,6 +49,7 @@ def run_fleet(scenario: Scenario, delays: Mapping[int, float] | None = None) -> 
         "stale_update_count": sum(staleness > 0 for staleness in stalenesses),
         "max_staleness": max(stalenesses),
         "rejected_update_count": len(rejected),
+        "rounded_round_count": sum(bool(view.error_bounds) for view in views),
         "max_relative_error": max(load.round_errors.values()),
         "faults": [
             {"action": f.action, "target": f.target, "round": f.open_round, "peer_count": len(f.peers)}

@@ -20,10 +20,12 @@ from hubfleet.training.loader import BUILT_IN_FACTORIES
 from hubfleet.training.synthetic import SyntheticTrainer
 from hubfleet.training.trainer import FitContext, FitResult, Weights
 from hubfleet.views import RoundView
+from promise_check.rounding import compute_rms, list_rounding_violations
 from testbed.history import History
 from testbed.load import TrainerLoad
 from testbed.recording import EventRecorder
 from testbed.scenario import Scenario
+from testbed.verification import EXACT_RMS_ERROR
 
 MAX_RELATIVE_ERROR = 1e-4
 """Of the L2 norm of a round's change. One wrong update among 200 causes about 1e-2."""
@@ -60,13 +62,27 @@ def run_synthetic_peer(peer_directory: Path, workload: Mapping[str, Any]) -> Non
     run_peer(peer_directory, "synthetic", trainer_settings=workload, observer=recorder)
 
 
-def measure_round_error(
-    task: Task, vectors: Mapping[int, Vector], round_number: int, keys: Sequence[UpdateKey]
-) -> float:
-    """Return the distance of a round's model from the recomputed one, relative to the round's change."""
+def check_round(
+    task: Task,
+    vectors: Mapping[int, Vector],
+    round_number: int,
+    keys: Sequence[UpdateKey],
+    error_bounds: Mapping[str, float],
+) -> tuple[float, list[str]]:
+    """Recompute a round. Return the relative error of its exact tensors, and the violations of error_bounds.
+
+    The error is relative to the L2 norm of the round's change.
+    """
     expected = task.compute_round(vectors, round_number, keys)
-    change = float(np.linalg.norm(expected - vectors[round_number - 1]))
-    return float(np.linalg.norm(vectors[round_number] - expected)) / (change or 1.0)
+    errors, change = vectors[round_number] - expected, expected - vectors[round_number - 1]
+    tensor_errors, changes, tensors = map(task.split_vector, (errors, change, expected))
+    messages = []
+    for name, bound in error_bounds.items():
+        dtype_error = EXACT_RMS_ERROR * compute_rms(tensors[name])
+        violations = list_rounding_violations(tensor_errors[name], changes[name], bound, dtype_error)
+        messages += [f"tensor {name} {violation}" for violation in violations]
+        tensor_errors[name].fill(0)
+    return float(np.linalg.norm(errors)) / (float(np.linalg.norm(change)) or 1.0), messages
 
 
 class SyntheticLoad(TrainerLoad):
@@ -84,7 +100,7 @@ class SyntheticLoad(TrainerLoad):
             "last_round": count_rounds(scenario),
         }
         self.round_errors: dict[int, float] = {}
-        """The result of measure_round_error for each checked round."""
+        """The relative error of each checked round."""
         self._count_samples = functools.cache(self.task.count_samples)
 
     def compute_sample_count(self, name: str, base_round: int) -> int:
@@ -100,9 +116,12 @@ class SyntheticLoad(TrainerLoad):
                 keys = [(update.peer, update.base_round) for update in view.updates]
                 numbers = {view.round - 1, view.round, *(base_round for _, base_round in keys)}
                 vectors = {number: read_vector(number) for number in numbers}
-                futures[view.round] = pool.submit(measure_round_error, self.task, vectors, view.round, keys)
+                bounds = view.error_bounds if self._scenario.settings.is_compact else {}
+                futures[view.round] = pool.submit(check_round, self.task, vectors, view.round, keys, bounds)
         for number, future in futures.items():
-            error = self.round_errors[number] = future.result()
+            error, messages = future.result()
+            self.round_errors[number] = error
+            yield from (Violation("P3", "weights", f"round {number}: {message}") for message in messages)
             if not error <= MAX_RELATIVE_ERROR:
                 message = f"round {number} has a relative error of {error:.3g}, expected at most {MAX_RELATIVE_ERROR}"
                 yield Violation("P3", "weights", message)
