@@ -12,7 +12,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from benchmarks.learning.resnet import LATE_BOXES, run_rounds, summarize_rows
 from benchmarks.learning.resnet_aggregators import CommittedRound, PlainAverage, Submission
-from benchmarks.learning.resnet_task import ResNetTask, Tensors, list_boxes
+from benchmarks.learning.resnet_task import LEARNING_RATES, ResNetTask
+from benchmarks.learning.torch_task import Recipe, Tensors, list_boxes
 
 ROUND_COUNT = 30
 RULES = ("formula", "fresh-only", "same-denominator", "chosen", "all-vectors")
@@ -52,7 +53,7 @@ if __name__ == "__main__":
     arguments = argparse.Namespace(
         scenario="late", rounds=ROUND_COUNT, seed=seed, late_boxes=LATE_BOXES_BY_SHARE[share]
     )
-    task = ResNetTask(seed, "sgd")
+    task = ResNetTask(seed, Recipe("sgd", LEARNING_RATES["sgd"]))
     with ThreadPoolExecutor(1) as pool:
         rows = list(run_rounds(arguments, task, RuleAverage(task.initial_weights, rule), pool))
     summary = summarize_rows(rows)

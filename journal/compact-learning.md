@@ -6,7 +6,7 @@
   The target is 0.3 points, for each seed and for their mean. Beside it stand the range of `exact` over the seeds, and the gain of the last 10 rounds over the 10 before.
 - Built-in task: the 24 peers of `sites-24.csv`, 200 rounds, F1 to F3 in rounds 50, 100 and 150, 10,000 test images.
 - ResNet: the first three stages of a pretrained ResNet-18, 9 peers in 4 sites, SGD with a cosine decay to zero, all 10,000 test images. F1 to F3 at a quarter,
-  a half and three quarters of the rounds. The same without faults with `server_momentum` 0.9 and a tenth of the learning rate, which keeps the effective step.
+  a half and three quarters of the rounds. The same without faults with `server_momentum` 0.9 and the same learning rate.
 - Language model: a transformer with a tied embedding, trained from scratch with Adam and the same decay, on the same 9 peers. Its test loss is reported too.
 - The noise floor is `exact` minus plain averaging in one process, which differ by float32 rounding and by any clipping.
 - Coarser steps: all four step ratios of `codec/quantization.py` times 2 and times 4.

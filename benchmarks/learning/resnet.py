@@ -29,15 +29,8 @@ import numpy as np
 
 from benchmarks.learning.options import run_command
 from benchmarks.learning.resnet_aggregators import PeerFleet, PlainAverage, Submission
-from benchmarks.learning.resnet_task import (
-    BATCH_SIZE,
-    LEARNING_RATES,
-    Box,
-    Conditions,
-    ResNetTask,
-    Tensors,
-    list_boxes,
-)
+from benchmarks.learning.resnet_task import LEARNING_RATES, ResNetTask
+from benchmarks.learning.torch_task import BATCH_SIZE, Box, Conditions, Recipe, Tensors, TorchTask, list_boxes
 from hubfleet.model.delta import compute_delta
 
 SCENARIO_NAMES = ("ordinary", "late", "new-class", "learning-rate", "sample-count")
@@ -60,7 +53,7 @@ def get_conditions(arguments: argparse.Namespace, box: Box, base_round: int) -> 
 
 
 def create_submission(
-    arguments: argparse.Namespace, task: ResNetTask, weights: Tensors, base_round: int, box: Box
+    arguments: argparse.Namespace, task: TorchTask, weights: Tensors, base_round: int, box: Box
 ) -> Submission:
     conditions = get_conditions(arguments, box, base_round)
     delta = compute_delta(task.train_box(weights, box, base_round, conditions), weights)
@@ -81,7 +74,7 @@ def measure_norms(tensors: Tensors) -> dict[str, float]:
 
 def run_rounds(
     arguments: argparse.Namespace,
-    task: ResNetTask,
+    task: TorchTask,
     aggregator: PeerFleet | PlainAverage,
     pool: ThreadPoolExecutor,
 ) -> Iterator[dict[str, Any]]:
@@ -105,23 +98,19 @@ def run_rounds(
             **dataclasses.asdict(task.evaluate_model(weights)),
             "updates": committed.updates,
             "rejected_count": committed.rejected_count,
+            "rounded_tensor_count": committed.rounded_tensor_count,
             "delta_norms": delta_norms,
             "model_norms": measure_norms(weights),
         }
 
 
-def summarize_rows(rows: list[dict[str, Any]]) -> dict[str, Any]:
+def summarize_updates(rows: list[dict[str, Any]]) -> dict[str, Any]:
     updates = [(row["round"] - 1 - item["base_round"], item) for row in rows for item in row["updates"]]
     late_count = sum(item["sample_count"] for staleness, item in updates if staleness)
     non_finite_rounds = [row["round"] for row in rows if not row["is_finite"]]
     return {
         "passed": not non_finite_rounds,
         "non_finite_rounds": non_finite_rounds,
-        "min_variance": min(row["min_variance"] for row in rows),
-        **{
-            name: round(statistics.mean(row[name] for row in rows[-SUMMARY_ROUND_COUNT:]), 4)
-            for name in ("accuracy", "new_class_recall")
-        },
         "late_sample_share": round(late_count / sum(item["sample_count"] for _, item in updates), 3),
         "max_staleness": max(staleness for staleness, _ in updates),
         "update_count": len(updates),
@@ -133,14 +122,26 @@ def summarize_rows(rows: list[dict[str, Any]]) -> dict[str, Any]:
     }
 
 
+def summarize_rows(rows: list[dict[str, Any]]) -> dict[str, Any]:
+    return {
+        **summarize_updates(rows),
+        "min_variance": min(row["min_variance"] for row in rows),
+        **{
+            name: round(statistics.mean(row[name] for row in rows[-SUMMARY_ROUND_COUNT:]), 4)
+            for name in ("accuracy", "new_class_recall")
+        },
+    }
+
+
 def run_benchmark(arguments: argparse.Namespace) -> dict[str, Any]:
-    task, rows = ResNetTask(arguments.seed, arguments.optimizer), []
+    task = ResNetTask(arguments.seed, Recipe(arguments.optimizer, LEARNING_RATES[arguments.optimizer]))
+    rows = []
     with ExitStack() as stack:
         if arguments.offline:
             aggregator = PlainAverage(task.initial_weights)
         else:
             directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="resnet-")))
-            aggregator = PeerFleet(task.initial_weights, stack, directory, arguments.settings)
+            aggregator = PeerFleet(task.initial_model, stack, directory, arguments.settings)
         for row in run_rounds(
             arguments, task, aggregator, stack.enter_context(ThreadPoolExecutor(arguments.threads))
         ):

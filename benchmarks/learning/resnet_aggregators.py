@@ -1,7 +1,7 @@
-"""Two ways to commit the rounds of the ResNet benchmark: real peers, and plain averaging in this process."""
+"""Two ways to commit the rounds of a PyTorch task: real peers, and plain averaging in this process."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from dataclasses import dataclass
@@ -11,12 +11,13 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from benchmarks.learning.resnet_task import STEP_COUNTS_BY_SITE, Tensors
+from benchmarks.learning.torch_task import STEP_COUNTS_BY_SITE, Tensors
 from hubfleet.ledger.roster import Settings
-from hubfleet.model.files import decode_file, encode_weights
+from hubfleet.model.files import decode_file
 from testbed.fleet import Fleet
-from testbed.network.loopback import LoopbackNetwork
 from testbed.network.provider import Site
+from testbed.runner import create_network
+from testbed.scenario import NetworkTable, Scenario
 
 TIMEOUT_SECONDS = 600.0
 
@@ -35,6 +36,7 @@ class CommittedRound:
     updates: list[dict[str, Any]]
     """As in GET /v1/rounds/{round}."""
     rejected_count: int = 0
+    rounded_tensor_count: int = 0
 
 
 class PlainAverage:
@@ -62,45 +64,58 @@ class PlainAverage:
 
 
 class PeerFleet:
-    """One peer process for each box, on loopback. The updates arrive through the HTTP API."""
+    """One peer process for each box. The updates arrive through the HTTP API."""
+
+    network_table = NetworkTable(provider="loopback")
 
     def __init__(
-        self,
-        initial_weights: Tensors,
-        stack: ExitStack,
-        directory: Path,
-        settings_fields: Mapping[str, Any],
+        self, initial_model: bytes, stack: ExitStack, directory: Path, settings_fields: Mapping[str, Any]
     ) -> None:
         """stack stops the peers."""
         sites = [Site(name, len(step_counts)) for name, step_counts in STEP_COUNTS_BY_SITE.items()]
-        network = stack.enter_context(closing(LoopbackNetwork(sites)))
-        settings = Settings(**{"round_period": 0.0, "collect_timeout": 300.0, **settings_fields})
-        fleet = Fleet(directory, sites, network, encode_weights(initial_weights), settings)
-        self._clients = stack.enter_context(closing(fleet)).clients
+        network = stack.enter_context(closing(create_network(Scenario(network=self.network_table), sites)))
+        stack.enter_context(network.enter_management_network())
+        fields = {"round_period": 0.0, "collect_timeout": 300.0, "keep_rounds": 12, **settings_fields}
+        fleet = Fleet(directory, sites, network, initial_model, msgspec.convert(fields, Settings))
+        self._fleet, self._clients = stack.enter_context(closing(fleet)), fleet.clients
         self._pool = stack.enter_context(ThreadPoolExecutor(len(fleet.names)))
+        self._absent_peers: set[str] = set()
         fleet.start(*fleet.names)
 
-    def _submit_update(self, item: Submission) -> None:
-        self._clients[item.peer].submit_update(
-            item.delta, base_round=item.base_round, sample_count=item.sample_count, timeout=TIMEOUT_SECONDS
+    def _list_present_peers(self) -> list[str]:
+        return [name for name in self._fleet.names if name not in self._absent_peers]
+
+    def _wait_for_round(self, round_number: int) -> None:
+        for name in self._list_present_peers():
+            self._clients[name].wait_for_round(round_number, TIMEOUT_SECONDS)
+
+    def _submit_updates(self, submissions: Iterable[Submission]) -> None:
+        def submit_update(item: Submission) -> None:
+            self._clients[item.peer].submit_update(
+                item.delta,
+                base_round=item.base_round,
+                sample_count=item.sample_count,
+                timeout=TIMEOUT_SECONDS,
+            )
+
+        list(self._pool.map(submit_update, (s for s in submissions if s.peer not in self._absent_peers)))
+
+    def _fetch_round(self, round_number: int) -> CommittedRound:
+        client = self._clients[self._list_present_peers()[0]]
+        client.wait_for_round(round_number, TIMEOUT_SECONDS)
+        view = client.get_round(round_number)
+        weights = decode_file(client.get_model_file(round_number))
+        return CommittedRound(
+            weights, msgspec.to_builtins(view.updates), len(view.rejected), len(view.error_bounds)
         )
 
     def commit_round(self, round_number: int, submissions: Sequence[Submission]) -> CommittedRound:
         """The stale updates go first, since the round closes once every peer has contributed or skipped."""
         base_round = round_number - 1
-        for client in self._clients.values():
-            client.wait_for_round(base_round, TIMEOUT_SECONDS)
+        self._wait_for_round(base_round)
         fresh = [item for item in submissions if item.base_round == base_round]
-        list(
-            self._pool.map(
-                self._submit_update, (item for item in submissions if item.base_round < base_round)
-            )
-        )
-        list(self._pool.map(self._submit_update, fresh))
-        for name in self._clients.keys() - {item.peer for item in fresh}:
+        self._submit_updates(item for item in submissions if item.base_round < base_round)
+        self._submit_updates(fresh)
+        for name in set(self._list_present_peers()) - {item.peer for item in fresh}:
             self._clients[name].skip_round(base_round)
-        client = next(iter(self._clients.values()))
-        client.wait_for_round(round_number, TIMEOUT_SECONDS)
-        view = client.get_round(round_number)
-        weights = decode_file(client.get_model_file(round_number))
-        return CommittedRound(weights, msgspec.to_builtins(view.updates), len(view.rejected))
+        return self._fetch_round(round_number)

@@ -8,7 +8,8 @@ import numpy as np
 import pytest
 
 from benchmarks.learning.comparison import summarize_results
-from benchmarks.learning.load import MAX_RELATIVE_ERROR, measure_round_error
+from benchmarks.learning.differences import compare_runs
+from benchmarks.learning.load import MAX_RELATIVE_ERROR, check_round
 from benchmarks.learning.references import compute_gossip_curve, run_federated_averaging
 from benchmarks.learning.staleness import measure_lag
 from benchmarks.learning.task import Task
@@ -34,13 +35,33 @@ def test_recomputation_detects_a_missing_a_repeated_and_an_undiscounted_update(t
 
     def measure_error(summed_keys, discount_exponent=0.5):
         vectors[3] = task.compute_round(vectors, 3, summed_keys, discount_exponent)
-        return measure_round_error(task, vectors, 3, keys)
+        return check_round(task, vectors, 3, keys, {})[0]
 
     assert measure_error(keys) == 0
     assert (
         min(measure_error(keys[1:]), measure_error(keys + keys[:1]), measure_error(keys, 0))
         > MAX_RELATIVE_ERROR
     )
+
+
+def test_recomputation_holds_a_rounded_tensor_to_its_bound_and_the_others_to_the_formula():
+    task = Task({"a": "yard0", "b": "yard1"}, 50_000, seed=1)
+    vectors, keys = run_federated_averaging(task, task.peers, 1), [("a", 0), ("b", 0)]
+    name, tensor = max(task.split_vector(vectors[1]).items(), key=lambda item: item[1].size)
+    tensor += np.random.default_rng(1).normal(0, 1e-3, tensor.shape)
+    assert check_round(task, vectors, 1, keys, {name: 1e-3}) == (0, [])
+    assert "RMS error" in check_round(task, vectors, 1, keys, {name: 8e-4})[1][0]
+    assert check_round(task, vectors, 1, keys, {})[0] > MAX_RELATIVE_ERROR
+
+
+@pytest.mark.parametrize(("offset", "expected"), [(-0.002, True), (-0.004, False), (0.004, False)])
+def test_differences_average_the_last_rounds_and_fail_for_one_seed(offset, expected):
+    reference = [{"accuracy": 0.7}] * 10 + [{"accuracy": 0.8}] * 10
+    candidate = [{"accuracy": 0.1}] * 10 + [{"accuracy": 0.8 + offset + sign / 100} for sign in (1, -1) * 5]
+    result = compare_runs([reference, reference], [reference, candidate])
+    assert result["passed"] == expected
+    assert result["accuracy"]["difference"] == pytest.approx([0, 100 * offset])
+    assert result["accuracy"]["final_gain"] == [10, 10]
 
 
 def test_lag_equals_federated_averaging_at_staleness_0_and_absence_beyond_the_last_round(task):
