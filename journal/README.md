@@ -404,6 +404,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Encoded vectors, from the box to the hub](encoded-vectors.md)
 - [Does anything but the archive grow?](soak.md)
 - [Does the fleet learn as well as a central server?](learning.md)
+- [Does `compact` learn as well as `exact`?](compact-learning.md)
 - [Empty rounds raised the peak](peak-in-empty-rounds.md)
 - [Fine-tuning a ResNet-18 on real peers](resnet.md)
 - [Memory that failures kept](memory-of-failures.md)
