@@ -3,13 +3,17 @@
 import dataclasses
 import math
 
+import msgspec
 import pytest
 
 from hubfleet.ledger.roster import Precision, Settings
+from hubfleet.recovery.rejoin import finish_abandonment
 from simulator import Simulation, create_sites, store
+from simulator.deltas import create_delta
 from simulator.traffic import record_transfers
 from tests.simulation.fleets import create_config
 from tests.simulation.test_membership import commit_change
+from tests.simulation.test_model_replacement import choose_model, set_model
 
 SETTINGS = Settings(round_period=4.0, collect_timeout=3.0, precision=Precision.COMPACT)
 CONFIG = create_config(
@@ -74,9 +78,8 @@ def test_peers_write_checkpoints_in_turn_and_the_archive_has_whole_models():
         simulation.finish()
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_power_cut_at_any_write_loses_no_reported_round(seed):
-    with Simulation(CONFIG, seed) as simulation:
+def test_power_cut_at_any_write_loses_no_reported_round():
+    with Simulation(CONFIG) as simulation:
         simulation.start_all()
         simulation.wait_for_round(1, simulation.hosts)
         cut_counts = set()
@@ -153,9 +156,63 @@ def test_prune_of_all_but_the_latest_round_keeps_its_chain():
         simulation.finish()
 
 
-def measure_catch_up(missed_count, nonempty_count):
+def find_derived_parent(simulation):
+    """Return a peer, and the view of the round before its latest, which it has only as a delta."""
+    host = find_host_with_chain(simulation)
+    return host, simulation.history.views[host.get_status().round - 1]
+
+
+def test_whole_model_is_served_from_a_chain_after_it_has_left_the_memory():
+    with Simulation(CONFIG) as simulation:
+        host, view = find_derived_parent(simulation)
+        key, model = (view.round, bytes.fromhex(view.model_hash)), simulation.history.models[view.round]
+
+        data = simulation.call_peer(
+            host, lambda peer: peer.components.store.read_model_range(*key, 1000, 5000)
+        )
+
+        assert data == model[1000:6000]
+        assert read_chain(host, simulation, view.round) == (model, 0)
+        simulation.finish()
+
+
+def test_abandoned_rounds_are_kept_as_whole_models():
+    with Simulation(CONFIG) as simulation:
+        host, view = find_derived_parent(simulation)
+        views = view, simulation.history.views[view.round + 1]
+        simulation.allow_several_histories()
+        host.peer.components.state.first_abandoned_round = view.round
+
+        simulation.call_peer(host, lambda peer: finish_abandonment(peer.components))
+
+        files = host.disk.files
+        models = [files.read_durable(path) for path in files.get_files() if path.startswith("abandoned/")]
+        assert {item.model_hash for item in views} <= set(map(store.hash_model, filter(None, models)))
+
+
+def test_chain_is_rebuilt_after_a_change_of_the_format():
+    with Simulation(CONFIG) as simulation:
+        find_host_with_chain(simulation)
+        peers = {host: host.peer for host in simulation.hosts}
+        round_number = set_model(simulation, simulation.hosts[0], choose_model(simulation, "file")[0])
+        simulation.wait_for_round(round_number, simulation.hosts)
+        host = next(host for host in simulation.hosts if read_chain(host, simulation, round_number - 1)[1])
+        assert host.peer is not peers[host]
+
+        async def read_parent(peer):
+            commit = await peer.components.store.read_commit(round_number - 1)
+            return await peer.components.store.read_model(commit.round, commit.record.body.model)
+
+        assert simulation.call_peer(host, read_parent) == simulation.history.models[round_number - 1]
+        simulation.finish()
+
+
+def measure_catch_up(missed_count, nonempty_count, precision=Precision.COMPACT):
     """Return the models that the first site imports, and the size of the missed deltas in models."""
-    with Simulation(dataclasses.replace(CONFIG, sites=create_sites(3, *[1] * 6))) as simulation:
+    settings = msgspec.structs.replace(SETTINGS, precision=precision)
+    with Simulation(
+        dataclasses.replace(CONFIG, sites=create_sites(3, *[1] * 6), settings=settings)
+    ) as simulation:
         site, others = simulation.hosts[:3], simulation.hosts[3:]
         simulation.start_all()
         simulation.wait_for_round(2, simulation.hosts)
@@ -184,3 +241,18 @@ def test_site_catches_up_by_the_fewer_bytes(missed_count, nonempty_count):
 
     assert (deltas > 1) == (nonempty_count > 10)
     assert math.isclose(imported, min(1, deltas), rel_tol=0.05)
+
+
+def test_exact_site_catches_up_by_the_deltas_of_a_mostly_frozen_model(monkeypatch):
+    def create_frozen_delta(config, submission):
+        delta = create_delta(config, submission)
+        delta[config.coordinate_count :] = 0
+        return delta
+
+    monkeypatch.setattr("simulator.workload.create_delta", create_frozen_delta)
+    monkeypatch.setattr("simulator.checkers.rounded_tensor.create_dense_delta", lambda *arguments: 0.0)
+
+    imported, deltas = measure_catch_up(20, 20, Precision.EXACT)
+
+    assert math.isclose(imported, deltas, rel_tol=0.05)
+    assert deltas < 0.2

@@ -374,7 +374,8 @@ class ModelDisseminator:
         if may_derive:
             await save_delta()
         await self._store.save_model(step.round, step.model.sha256, model)
-        if is_small_delta(step.delta, step.model) and (len(delta) or self._context.settings.is_compact):
+        follows_delta = (step.round - 1, step.parent.sha256) in self._store.deltas.files
+        if is_small_delta(step.delta, step.model) and (len(delta) or follows_delta):
             with suppress(OSError):
                 await save_delta()
 
