@@ -2,11 +2,11 @@
 
     python -m benchmarks.learning.precision resnet --seed 1 --settings '{"precision": "compact"}' > compact-1.json
 
-    resnet      three stages of a pretrained ResNet-18 on Fashion-MNIST, with SGD
+    resnet      the first stages of a pretrained ResNet-18 on Fashion-MNIST, with SGD
     language    a transformer with a tied embedding, with Adam
 
-The learning rate decays to zero. benchmarks.learning.differences compares the results. The exit status is 1 if a
-model has an output that is not finite.
+The learning rate decays to zero, and the last 20 models are evaluated. benchmarks.learning.differences compares the
+results. The exit status is 1 if one of them has an output that is not finite.
 """
 
 import argparse
@@ -19,6 +19,7 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
+from benchmarks.learning.differences import FINAL_ROUND_COUNT
 from benchmarks.learning.language_task import LEARNING_RATE, LanguageTask
 from benchmarks.learning.options import run_command
 from benchmarks.learning.resnet import run_rounds, summarize_updates
@@ -36,7 +37,7 @@ def create_task(arguments: argparse.Namespace) -> TorchTask:
     return ResNetTask(
         arguments.seed,
         Recipe("sgd", LEARNING_RATES["sgd"], arguments.rounds, arguments.device),
-        has_last_stage=False,
+        stage_count=arguments.stages,
         test_image_count=10_000,
         data_directory=arguments.data_directory,
         pretrained_path=arguments.pretrained_file,
@@ -54,17 +55,20 @@ def run_benchmark(arguments: argparse.Namespace) -> dict[str, Any]:
             aggregator = FaultyPeerFleet(*fleet_arguments, arguments.rounds)
         else:
             aggregator = PeerFleet(*fleet_arguments)
+        pool = stack.enter_context(ThreadPoolExecutor(arguments.threads))
         for row in run_rounds(
-            arguments, task, aggregator, stack.enter_context(ThreadPoolExecutor(arguments.threads))
+            arguments, task, aggregator, pool, arguments.rounds - 2 * FINAL_ROUND_COUNT + 1
         ):
             rows.append(row)
-            progress = f"round {row['round']}: {len(row['updates'])} updates, accuracy {row['accuracy']:.4f}"
+            progress = f"round {row['round']}: {len(row['updates'])} updates"
             print(f"[{time.monotonic() - start_time:7.1f} s] {progress}", file=sys.stderr, flush=True)
     return {
         **summarize_updates(rows),
         "rounded_round_count": sum(row["rounded_tensor_count"] > 0 for row in rows),
         "update_counts": [len(row["updates"]) for row in rows],
-        "curve": [{name: round(row[name], 5) for name in ("accuracy", "loss")} for row in rows],
+        "curve": [
+            {name: round(row[name], 5) for name in ("accuracy", "loss")} for row in rows if "loss" in row
+        ],
     }
 
 
@@ -75,6 +79,9 @@ if __name__ == "__main__":
     parser.add_argument("--rounds", type=int, default=150, help="(%(default)s)")
     parser.add_argument(
         "--settings", type=json.loads, default={}, help="fields of the fleet's Settings, as JSON"
+    )
+    parser.add_argument(
+        "--stages", type=int, choices=(1, 2, 3, 4), default=3, help="of the ResNet (%(default)s)"
     )
     group = parser.add_mutually_exclusive_group()
     group.add_argument("--faults", action="store_true", help="inject F1, F2 and F3; needs root")

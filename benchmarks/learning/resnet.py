@@ -77,6 +77,7 @@ def run_rounds(
     task: TorchTask,
     aggregator: PeerFleet | PlainAverage,
     pool: ThreadPoolExecutor,
+    first_evaluated_round: int = 1,
 ) -> Iterator[dict[str, Any]]:
     """Yield one row for each round. An update with a NaN or an infinity is dropped, as the API would refuse it."""
     weights, boxes, rng = task.initial_weights, list_boxes(), random.Random(arguments.seed)
@@ -95,7 +96,11 @@ def run_rounds(
         weights = committed.weights
         yield {
             "round": round_number,
-            **dataclasses.asdict(task.evaluate_model(weights)),
+            **(
+                dataclasses.asdict(task.evaluate_model(weights))
+                if round_number >= first_evaluated_round
+                else {}
+            ),
             "updates": committed.updates,
             "rejected_count": committed.rejected_count,
             "rounded_tensor_count": committed.rounded_tensor_count,
@@ -107,7 +112,7 @@ def run_rounds(
 def summarize_updates(rows: list[dict[str, Any]]) -> dict[str, Any]:
     updates = [(row["round"] - 1 - item["base_round"], item) for row in rows for item in row["updates"]]
     late_count = sum(item["sample_count"] for staleness, item in updates if staleness)
-    non_finite_rounds = [row["round"] for row in rows if not row["is_finite"]]
+    non_finite_rounds = [row["round"] for row in rows if not row.get("is_finite", True)]
     return {
         "passed": not non_finite_rounds,
         "non_finite_rounds": non_finite_rounds,

@@ -23,8 +23,10 @@ from benchmarks.learning.torch_task import (
 
 MODEL_NAME = "hf_hub:timm/resnet18.a1_in1k"
 DATA_DIRECTORY = Path("/usr/share/datasets/fashion-mnist")
+STAGE_COUNT = 4
 CLASS_COUNT = 10
 NEW_CLASS = 8
+TEST_BATCH_SIZE = 250
 LEARNING_RATES = {"sgd": 0.02, "adam": 0.0005}
 
 
@@ -54,12 +56,12 @@ class ResNetTask(TorchTask):
         seed: int,
         recipe: Recipe,
         *,
-        has_last_stage: bool = True,
+        stage_count: int = STAGE_COUNT,
         test_image_count: int = 1000,
         data_directory: Path = DATA_DIRECTORY,
         pretrained_path: Path | None = None,
     ) -> None:
-        self._has_last_stage, self._pretrained_path = has_last_stage, pretrained_path
+        self._stage_count, self._pretrained_path = stage_count, pretrained_path
         super().__init__(seed, recipe)
         self._images, self._labels = read_split(data_directory, "train")
         rng = np.random.default_rng(seed)
@@ -69,14 +71,16 @@ class ResNetTask(TorchTask):
         }
         images, self._test_labels = (array[:test_image_count] for array in read_split(data_directory, "t10k"))
         parts = zip(np.array_split(images, len(self._lighting)), self._lighting, strict=True)
-        self._test_inputs = [self._convert_images(*part) for part in parts]
+        self._test_inputs = torch.cat([self._convert_images(*part) for part in parts])
 
     def _create_module(self, pretrained: bool = False) -> torch.nn.Module:
         module = timm.create_model(
             MODEL_NAME if pretrained else "resnet18", pretrained, num_classes=CLASS_COUNT
         )
-        if not self._has_last_stage:
-            module.layer4, module.fc = torch.nn.Identity(), torch.nn.Linear(256, CLASS_COUNT)
+        if self._stage_count < STAGE_COUNT:
+            for number in range(self._stage_count + 1, STAGE_COUNT + 1):
+                setattr(module, f"layer{number}", torch.nn.Identity())
+            module.fc = torch.nn.Linear(module.feature_info[self._stage_count]["num_chs"], CLASS_COUNT)
         return module
 
     def _create_initial_module(self) -> torch.nn.Module:
@@ -94,7 +98,7 @@ class ResNetTask(TorchTask):
         tensor = torch.from_numpy((pixels - 0.3) / 0.35 * gain + offset).to(
             self._recipe.device, torch.float32
         )
-        return tensor[:, None].expand(-1, 3, -1, -1)
+        return tensor[:, None].expand(-1, 3, -1, -1).contiguous(memory_format=torch.channels_last)
 
     def _draw_batches(self, box: Box, conditions: Conditions, rng: np.random.Generator) -> Iterator[Batch]:
         shares = self._class_shares[box.site].copy()
@@ -114,7 +118,7 @@ class ResNetTask(TorchTask):
         """Score balanced test images, of which each site's lighting has an equal part."""
         module = self._load_module(weights).eval()
         with torch.no_grad():
-            outputs = torch.cat([module(inputs) for inputs in self._test_inputs]).cpu()
+            outputs = torch.cat([module(inputs) for inputs in self._test_inputs.split(TEST_BATCH_SIZE)]).cpu()
         is_finite = outputs.isfinite().all(dim=1).numpy()
         is_correct = (outputs.argmax(dim=1).numpy() == self._test_labels) & is_finite
         return Scores(
