@@ -3,7 +3,7 @@
     python -m tests.compatibility.write_recovered_fixture tests/fixtures/store-vN-recovered
 
 It has an expired update, a re-registered store, the ancestry file, a prune, a recovery, a halted peer,
-and a pending update below the staleness window. See also write_fixture.
+a config, deltas beside checkpoints, and a pending update below the staleness window. See also write_fixture.
 """
 
 import argparse
@@ -72,7 +72,8 @@ def expire_update(fleet: StoredFleet, base_round: int) -> str:
 def record_history(fleet: StoredFleet) -> dict[str, object]:
     fleet.start(*fleet.clients)
     fleet.wait_for_round(0)
-    run_admin_command(fleet, f"members update --max-staleness {MAX_STALENESS}")
+    run_admin_command(fleet, f"members update --max-staleness {MAX_STALENESS} --precision compact")
+    run_admin_command(fleet, "config set learning_rate=0.5")
     expired_id = expire_update(fleet, commit_rounds(fleet, ANCESTRY_ROUND_COUNT, *fleet.clients))
 
     fleet.stop("c")
