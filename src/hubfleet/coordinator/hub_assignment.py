@@ -138,5 +138,6 @@ class HubAssignment:
         if lost := [self._roster.get_name(hub) for hub in previous if hub not in self.hubs]:
             added = [self._roster.get_name(hub) for hub in self.hubs if hub not in previous]
             logger.info("replacing hubs %s by %s", lost, added)
+        peers |= self.unreachable_peers & ~self._liveness.get_live_peers(now)
         # An upload in progress may have a former hub among slow_peers as its shard owner.
         self.excluded_peers = (self.excluded_peers | peers | self.slow_peers) & ~make_bitmap(self.hubs)

@@ -124,6 +124,10 @@ class ModelDisseminator:
             return
         if state is None or (state.candidate.plan_id, state.ballot) != (candidate.plan_id, ballot):
             target = Target.from_candidate(candidate, self._context.ledger.record)
+            if (
+                plan := self._current_plan.plan
+            ):  # No import may wait for a site that has failed in this round.
+                target = dataclasses.replace(target, live_peers=target.live_peers & ~plan.excluded_peers)
             result = state.result if state and state.target.key == target.key else None
             self._candidate = _CandidateState(candidate, ballot, target, result=result)
             self._changed.notify()

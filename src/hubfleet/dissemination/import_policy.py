@@ -144,6 +144,8 @@ class ImportPolicy:
         self._fast_rate = min(self._downlink_rate, target.manifest.encoded_size / FAST_SOURCE_SECONDS)
         self._chunk_count = target.manifest.nonempty_chunks.bit_count()
         self._live_peers = target.live_peers
+        self._shards = target.shards if member.id in hubs else {}
+        """A hub fetches these from the other hubs, also from slow ones, which a failover can leave."""
         self._dial_delay = CATCH_UP_DELAY_HEARTBEATS * heartbeat_interval
         self._supplied_time = math.inf
         self._offer_time = math.inf
@@ -248,9 +250,8 @@ class ImportPolicy:
         if self._is_stalled:
             return local, remote
         missing &= ~local_chunks
-        remote = {
-            peer_id: chunks & missing
+        return local, {
+            peer_id: chunks & missing & (-1 if is_preferred else self._shards[peer_id])
             for peer_id, chunks in remote.items()
-            if self._is_preferred(peer_id, avoided)
+            if (is_preferred := self._is_preferred(peer_id, avoided)) or peer_id in self._shards
         }
-        return local, remote

@@ -83,6 +83,14 @@ def test_importer_skips_chunks_that_the_site_has():
     )
 
 
+def test_hub_takes_only_its_own_shard_from_a_slow_hub_before_a_stall():
+    hub, target = RANKED_PEERS[0], create_target(ROSTER, live_peers=ROSTER.bitmap)
+    manifest = msgspec.structs.replace(target.manifest, chunk_digests=(bytes(32),) * 4)
+    target = dataclasses.replace(target, manifest=manifest, parent=manifest, hubs=(hub, SLOW_REMOTE))
+    policy = ImportPolicy(ROSTER, ROSTER.settings, ROSTER.by_id[hub], target, is_catch_up=False)
+    assert policy.split_sources({SLOW_REMOTE: ALL_CHUNKS}, ALL_CHUNKS, (), 0.0)[1] == {SLOW_REMOTE: 0b1100}
+
+
 def test_slow_and_avoided_sources_are_used_only_after_a_stall():
     policy, sources = create_policy(rank=0), dict.fromkeys((REMOTE, OTHER_REMOTE, SLOW_REMOTE), ALL_CHUNKS)
 
