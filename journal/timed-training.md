@@ -24,7 +24,8 @@ The round itself comes on top. The "waiting" rounds wait for 12 s, and longer if
 
 ## One hand-in time, or one per site
 If all sites hand in together, the slowest upload is everybody's latency. With a lead per site, the p99 is the same and the median is a third of it in the exact precision.
-The cost is that a slow site cannot wait for the fleet's flush. Its root flushes one upload before the tolerance ends.
+The cost is that a slow site cannot wait for the fleet's flush. Its root flushes one upload before the tolerance ends, but only if its own training had time to spare.
+Otherwise that cut off boxes that had started at once and handed in before the opening, and their second batch missed the round.
 
 My first version let each box use the upload time that it had measured itself. Only the root measures, and the root rotates. So one box of a slow site started a minute before
 the others, the site sent two batches per round on a link that carried one, and its backlog grew. The measurement now spreads in the replies to the repeated offers.

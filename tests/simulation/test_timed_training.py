@@ -115,6 +115,17 @@ def test_hung_trainer_delays_the_others_by_the_tolerance(straggler_id):
             assert_prompt_round(simulation, number, others, TOLERANCE_SECONDS + 6.0)
 
 
+def test_slow_site_with_a_hung_trainer_uploads_before_the_fleets_flush():
+    """Its upload takes 24 s."""
+    sites = (*LARGE_SITES[:2], Site(2, 100.0, 100.0), Site(4, 10.0, 1000.0))
+    with run_fleet(sites, model_bytes=30e6) as simulation:
+        *others, straggler = simulation.hosts
+        simulation.wait_for_round(2)
+        simulation.workload.fixed_training_times[straggler] = HUNG_SECONDS
+        assert_prompt_round(simulation, 3, others[:18], TOLERANCE_SECONDS + 18.0)
+        assert_prompt_round(simulation, 3, others[18:], TOLERANCE_SECONDS + 18.0 + 24.0)
+
+
 def test_box_that_lost_power_between_rounds_does_not_delay_its_site():
     with run_fleet(LARGE_SITES) as simulation:
         simulation.run_for(10.0)

@@ -48,6 +48,8 @@ class BatchBarrier:
         detector: FailureDetector,
     ) -> None:
         self.get_contribution: Callable[[int], Contribution] = lambda base_round: Contribution.NONE
+        self.is_training_timed = False
+        """Whether this peer's latest training had time to spare. Its neighbours are taken to be alike."""
         self._context = context
         self._current_plan = current_plan
         self._routes = routes
@@ -55,18 +57,19 @@ class BatchBarrier:
         self._detector = detector
         context.messenger.serve(IsContributing, self._serve_probe)
 
-    def estimate_upload_seconds(self) -> float:
-        """Return the time from the acknowledgement of an own update to the hubs. A remote copy is on a hub."""
-        context = self._context
-        is_remote = len(context.site_peer_ids) == 1 or context.settings.has_remote_acknowledgement
-        return 0.0 if is_remote else self._transfers.estimate_site_seconds()
+    def is_upload_within_period(self) -> bool:
+        seconds = max(self._transfers.get_stated_seconds(), self._transfers.estimate_site_seconds())
+        return seconds < self._context.settings.round_period
 
     def estimate_lead_seconds(self) -> float:
         """Return how long before the opening an own update must be acknowledged. An early close has no effect."""
-        open_time, upload_seconds = self._current_plan.open_time, self.estimate_upload_seconds()
+        context, open_time = self._context, self._current_plan.open_time
+        # A second copy in another site is on a hub, so the acknowledgement includes the upload.
+        is_remote = len(context.site_peer_ids) == 1 or context.settings.has_remote_acknowledgement
+        upload_seconds = 0.0 if is_remote else self._transfers.estimate_site_seconds()
         if not open_time <= self._current_plan.deadline < math.inf:
             return upload_seconds
-        latest_time = self._get_upload_deadline(upload_seconds) - self._context.settings.tolerance_seconds
+        latest_time = self._get_upload_deadline(upload_seconds) - context.settings.tolerance_seconds
         return max(upload_seconds, open_time - latest_time)
 
     async def wait_for_senders(
@@ -122,7 +125,7 @@ class BatchBarrier:
         context, transfers = self._context, self._transfers
         time = self._current_plan.open_time + context.settings.tolerance_seconds
         time -= min(transfers.get_stated_seconds(), transfers.estimate_site_seconds())
-        return time if start_time < time else math.inf
+        return time if self.is_training_timed and start_time < time else math.inf
 
     def _get_upload_deadline(self, upload_seconds: float) -> float:
         """Return the latest start of an upload that ends before the plan's deadline."""

@@ -561,6 +561,7 @@ class Peer:
 
     async def wait_for_training(self, after_round: int) -> int:
         """Return the base round to train on, above after_round, when the training should start."""
+        is_timed = False
         while True:
             # The ledger settles an update before that round is held. After an update that was one round late,
             # training on the held round would make every later update late too. A site that is later still
@@ -569,7 +570,9 @@ class Peer:
             base_round = await self.wait_for_round(after_round + (2 if is_one_round_late else 1))
             if (delay := self._get_training_delay(base_round)) <= 0:
                 self.schedule.record_start(base_round, get_time())
+                self.components.batch_barrier.is_training_timed = is_timed
                 return base_round
+            is_timed |= delay < math.inf
             await self._changed.wait(min(delay, self._context.heartbeat_interval))
 
     def _get_training_delay(self, base_round: int) -> float:
@@ -581,7 +584,7 @@ class Peer:
         )
         barrier = self.components.batch_barrier
         # Where an upload outlasts the period, a second one would share the uplink with it, and delay both.
-        max_pending_count = 1 if barrier.estimate_upload_seconds() < settings.round_period else 0
+        max_pending_count = 1 if barrier.is_upload_within_period() else 0
         if is_submitted or len(pending_rounds) > max_pending_count or context.roster.is_paused:
             return math.inf
         lead_seconds = self.schedule.estimate_lead_seconds(settings) + barrier.estimate_lead_seconds()
