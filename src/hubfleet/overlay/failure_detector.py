@@ -61,6 +61,8 @@ class FailureDetector:
         miss_time = -math.inf
         while True:
             await self.wait_for_suspicion(peer_id, get_timeout)
+            if self._context.messenger.has_frame_progress(peer_id, get_time() - get_timeout() / 2):
+                continue  # The ping has waited behind that frame.
             if get_time() - miss_time < 2 * get_timeout():
                 return
             miss_time = get_time()

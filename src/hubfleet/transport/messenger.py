@@ -319,6 +319,14 @@ class Messenger:
         channel = self._find_pooled(peer_id)
         return channel is not None and channel.pending_payload_bytes > 0
 
+    def has_frame_progress(self, peer_id: int, since: float) -> bool:
+        """Return whether a large frame to or from peer_id has advanced after the time since."""
+        channels = [channel for channel in self._channels.values() if channel.peer_id == peer_id]
+        for channel in channels:
+            if channel.connection.poll_frame_progress():
+                channel.progress_time = get_time()
+        return any(channel.progress_time > since for channel in channels)
+
     def list_receiving_peers(self, since: float) -> list[int]:
         """Return the peers to which the payload of a pending request has advanced after the time since."""
         channels = self._channels.values()
