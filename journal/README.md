@@ -90,6 +90,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A returning box waited for the paused peers of its site](catch-up-beside-paused-peers.md)
 - [A site whose peers could not dial each other was found too slowly](site-without-dials-not-found.md)
 - [A site with a saturated uplink lags although its downlink is fast](saturated-uplink-delays-downloads.md)
+- [Catching up by deltas](catch-up-by-deltas.md)
 - [Catching up within 60 s](catch-up.md)
 - [Every site was shown as lagging with `--max-staleness 0`](lag-without-a-staleness-window.md)
 - [Lagging sites kept many deltas in the memory of other peers](deltas-kept-for-lagging-sites.md)
@@ -400,6 +401,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 ## Speed, scale and learning
 
 - [8-bit batches](eight-bit-batches.md)
+- [Storing a round as a delta beside a checkpoint](checkpoints.md)
 - [The chunk format](chunk-format.md)
 - [Encoded vectors, from the box to the hub](encoded-vectors.md)
 - [Does anything but the archive grow?](soak.md)

@@ -1,0 +1,36 @@
+# Catching up by deltas
+
+**Problem.** A site that had missed two rounds downloaded the whole model, which in the compact precision is ten rounds of deltas. A separate mechanism let a
+returning peer [join its site's import](awaited-import-lost.md) of one delta, by copying the parent over the LAN.
+
+**Design.** One search replaces both. It walks back from the latest round, and adds up the bytes that the site lacks of each delta. A path can start at a model on this
+disk, or at one that the site has whole. The cheapest path wins unless the whole model is cheaper. Joining an import is the path of one step.
+
+| question | options | chosen |
+| --- | --- | --- |
+| Where do the manifests of skipped rounds come from? | The records: each lists every update, so a site's peers would fetch about as many bytes as a small delta has | One request for the manifests alone. They must lead to the model of the peer's own ledger |
+| One download, or one for each delta? | One for all: peers of a site that hold different rounds could not share it | One for each, with the import delays carried over |
+| Is each skipped model computed? | That would hash and copy 80 MB for each of up to 128 steps | No. The deltas are stored, and the last step rebuilds and hashes their sum once |
+| How are stored deltas advertised? | One entry each: up to 128 in each of about 15 adverts per round | One range of rounds |
+
+## Results
+
+| case | before | after |
+| --- | --- | --- |
+| `compact/F3-two-sites-lose-power`, seconds to catch up (simulated) | 26.3 (one seed) | 7.9 to 8.8 (three seeds) |
+| 30% of the main benchmark's peers miss 3 rounds (real processes, 80 MB, one run on an overloaded machine) | Not run; the whole model is 1 M | 13.4 s, and 0.31 M for each site |
+
+`tests/simulation/test_checkpoints.py` requires the smaller of the two sizes, within 5%, after 1, 3, 12 and 100 missed rounds.
+
+The ordinary spread was left alone. In the simulator, on the main benchmark's links, the 30 Mbit/s sites have the whole delta 2.4 to 2.6 s after the last
+shard, against 2.2 s for its bytes, and the commit takes 1.1 to 1.5 s (three rounds, without CPU time).
+
+## What failed
+
+- **One request for the manifests, with a timeout of 2 s.** The importer's port was full, so every answer came too late, and the peer imported the model beside its site's delta.
+  The request now runs for a failure timeout and is repeated. The whole model waits for only the first 2 s.
+- **Giving up the LAN copy after 3 s.** One request on a busy LAN took 4.2 s. The limit is now the request timeout. A neighbour that has stalled that long no longer counts as the
+  site's importer, which saves the 12 s that the peer had waited for it.
+- **Not storing empty deltas in the exact precision.** One empty round broke the range, so a mostly frozen model caught up by 1.00 M instead of 0.14 M.
+
+A path that stalls for 25 s, as on the only neighbour's damaged file, gives way to the whole model.
