@@ -45,6 +45,9 @@ Per 20M values, or per 1M where stated, on one core of a loaded machine. The loa
 
 The first three, with the second rule for the step, took the main benchmark from 13.6 s (12.5 to 15.0) to 12.0 s (11.5 to 12.0), and its CPU time per peer from 3.3 to 2.6 s, in three alternated runs on an idle machine.
 
+**Undone: 16 chunks for a small model.** A delta is requested by whole chunks, and a request cannot be withdrawn. With five times the chunk size, other sites' requests to a site whose uplink had fallen to 0.2 Mbit/s took 8 MB instead of 0.7,
+and its own upload stalled for 200 s (simulated). The smallest chunk is now 128 KiB, which gives 1M values 31 chunks.
+
 **A wrong guess: threads.** NumPy releases the GIL, but a call on 32K values takes 10 microseconds. Three threads made 15,000 context switches for a hub's shard, and took three times the CPU time and more wall time.
 Blocks of 256K values did not help. So a sum runs in one thread, and received chunks are verified one at a time.
 

@@ -66,6 +66,8 @@ def scale_flow_control(byte_scale: float, request_factor: int = 1) -> Iterator[N
                 _replace_global(stack, module, name, type(value)(value / byte_scale))
         block_size = 8 * max(1, round(request_factor * BLOCK_BYTES / byte_scale / 8))
         _replace_global(stack, manifest, "MAX_BLOCK_BYTES", block_size)
+        min_chunk_bytes = block_size * manifest.MIN_CHUNK_BYTES // BLOCK_BYTES
+        stack.enter_context(mock.patch.object(manifest, "MIN_CHUNK_BYTES", min_chunk_bytes))
         yield
 
 

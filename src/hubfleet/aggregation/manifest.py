@@ -25,9 +25,9 @@ from hubfleet.transport.pacer import MAX_REQUEST_BYTES
 MAX_BLOCK_BYTES = 32 * 2**10
 MIN_BLOCK_COUNT = 8
 USUAL_CHUNK_COUNT = 128
-MIN_CHUNK_BLOCK_COUNT = 8
-"""The codec has a fixed cost per chunk. Fewer only in a vector that would have too few chunks for its hubs."""
-MIN_CHUNK_COUNT = 16
+MIN_CHUNK_BYTES = 128 * 2**10
+"""The codec has a fixed cost per chunk. Less only in a vector that would have too few chunks for its hubs."""
+MIN_CHUNK_COUNT = 32
 MAX_METRIC_NAME_LENGTH = 64
 MAX_METRIC_COUNT = 64
 """Of an update, and of a round."""
@@ -232,7 +232,7 @@ class ChunkLayout:
     def chunk_size(self) -> int:
         """Of a raw chunk."""
         block_count = math.ceil(self.vector_size / self.block_size)
-        min_count = min(MIN_CHUNK_BLOCK_COUNT, round(block_count / MIN_CHUNK_COUNT))
+        min_count = min(MIN_CHUNK_BYTES // self.block_size, round(block_count / MIN_CHUNK_COUNT))
         count = max(math.ceil(block_count / USUAL_CHUNK_COUNT), min_count)
         return max(1, min(count, MAX_REQUEST_BYTES // self.block_size)) * self.block_size
 
