@@ -33,8 +33,9 @@ SEEDS_BY_PATTERN = {
     "catch-up/sources-cut-after-outage": [23],
     "commit-gap/coordinator-loses-power-2-times": [9],
     "commit-gap/coordinator-uplink-slow-in-upload": [715],
+    "failover/H2-fastest-sites-cut-others-slow": [1, 2],
     "failover/no-survivor-is-isolated": [*range(8), 22, 24],
-    "slow-links/coordinator-at-128-kbit-in-20-s-rounds": [1, 7],
+    "slow-links/coordinator-at-128-kbit-in-20-s-rounds": [1, 3, 7],
     "slow-links/failover-with-unacknowledged-update": [1, 6],
     "slow-links/holder-downlink-slow-after-slow-uplink": [1, 2],
     "slow-links/relay-port-slow-after-acknowledgement": [1, 2, 3, 5, 11],
@@ -45,8 +46,7 @@ FAILING_RUNS = {
     ("slow-links/slow-site-stated-rate-true", 3),
     ("capacity/sweep-50-percent", 7),
     ("capacity/sweep-70-percent", 7),
-    *(("slow-links/coordinator-at-128-kbit-in-20-s-rounds", seed) for seed in (1, 7)),
-    ("slow-links/relay-port-slow-after-acknowledgement", 11),
+    ("slow-links/coordinator-at-128-kbit-in-20-s-rounds", 3),
 }
 IS_OPEN_BUG = pytest.mark.xfail(raises=AssertionError, reason="listed in docs/known-issues.md")
 RUNS = [
