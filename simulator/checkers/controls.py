@@ -45,7 +45,9 @@ class ControlChecker(Checker):
         stop_rounds = [version.first_round - 1 for version in versions[1:]] + [math.inf]
         for index, site in itertools.product(range(self._min_versions.get(key, 0), len(versions)), sites):
             pin = versions[index].find_pin(site)
-            if pin == round_number or (pin is None and round_number < stop_rounds[index]):
+            pinned_indexes = [item for item in range(index) if versions[item].find_pin(site) is not None]
+            start_round = stop_rounds[pinned_indexes[-1]] if pinned_indexes else 0
+            if pin == round_number or (pin is None and start_round <= round_number < stop_rounds[index]):
                 self._min_versions[key] = index
                 return
         self._violations.append(f"{host} serves round {round_number} despite the pins {versions[-1].pins}")

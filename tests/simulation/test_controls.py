@@ -86,6 +86,23 @@ def test_pin_arrives_while_all_replicas_but_one_are_off():
         simulation.finish()
 
 
+@pytest.mark.parametrize("site", [ALL_SITES, "s2"], ids=["fleet", "site"])
+def test_site_that_misses_the_end_of_a_pin_serves_no_round_that_the_pin_has_withheld(site):
+    with Simulation(FAST_CONFIG) as simulation:
+        run_to_round(simulation, 3)
+        simulation.wait_for_round(commit_change(simulation, pins={site: 2}) + 2, simulation.hosts)
+        hosts = [host for host in simulation.hosts if host.site == "s2"]
+        cut_id = simulation.partition(hosts, simulation.list_other_hosts(hosts))
+        simulation.wait_for_round(simulation.history.latest_round + 2)
+        unpin_round = commit_change(simulation, pins={site: None})
+
+        simulation.heal_partition(cut_id)
+        simulation.wait_for_round(unpin_round + 2, hosts)  # ControlChecker sees each publication.
+
+        assert all(store.read_description(host.disk.files)[0] >= unpin_round for host in hosts)
+        simulation.finish()
+
+
 def run_wipe_under_pin():
     with Simulation(FAST_CONFIG) as simulation:
         run_to_round(simulation, 6)

@@ -15,6 +15,7 @@ from hubfleet.dissemination.latest_model import (
 )
 from hubfleet.errors import PrunedError, UnavailableError
 from hubfleet.ledger.record import Commit
+from hubfleet.ledger.roster import ALL_SITES
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, run_until_first
 
@@ -45,9 +46,20 @@ class ModelPublisher:
         return round_number == self.pinned_round != (self.published and self.published.round)
 
     def _get_inputs(self) -> tuple[Commit, int | None] | None:
-        """A round that is ahead of the ledger may follow a pin that this peer does not know."""
-        commit = self._get_commit()
-        return (commit, self.pinned_round) if commit and commit.round <= self._context.ledger.round else None
+        """A round that is ahead of the ledger may follow a pin that this peer does not know.
+
+        One that is behind it may be one that an ended pin has withheld.
+        """
+        commit, ledger = self._get_commit(), self._context.ledger
+        if commit is None or commit.round > ledger.round:
+            return None
+        scopes = {ALL_SITES, self._context.member.site}
+        later_changes = ledger.changes[ledger.roster.get_version(commit.round + 1) :]
+        if self.pinned_round is None and any(
+            scopes & item.signed.decode().pins.keys() for item in later_changes
+        ):
+            return None
+        return commit, self.pinned_round
 
     async def run(self) -> None:
         context, handled, has_failed = self._context, None, False
