@@ -2,12 +2,13 @@
 
 import hashlib
 import json
+import shutil
 from contextlib import closing
 
 import numpy as np
 import pytest
 
-from hubfleet.errors import InvalidUpdateError
+from hubfleet.errors import InvalidUpdateError, UnavailableError
 from hubfleet.ledger.roster import Settings
 from hubfleet.model.files import decode_file, encode_weights
 from hubfleet.model.kinds import TensorKinds
@@ -106,6 +107,48 @@ def test_file_brings_its_statistics_and_ties_and_a_rollback_restores_the_earlier
     for number, model_hash in hashes.items():
         parse_lines(run_through_peer(fleet, name, "export", "--round", number, "-o", path, "--json"))
         assert hashlib.sha256(path.read_bytes()).hexdigest() == model_hash
+
+
+def test_peer_that_has_missed_the_new_model_does_not_refuse_its_update_as_invalid(tmp_path):
+    with closing(
+        OperatedFleet(tmp_path, {"a": 3, "b": 1}, Settings(0.5, 1.0, heartbeat_interval=0.4))
+    ) as fleet:
+        fleet.provision(fleet.names, encode_weights(create_initial_weights(2000)))
+        fleet.start(*fleet.names)
+        (client := fleet.clients["b-1"]).wait_for_round(1, 60)
+        fleet.stop("b-1")
+        (tmp_path / "new.safetensors").write_bytes(encode_weights(create_tensors(0)))
+        new_round = json.loads(fleet.run_script("hubfleet model set --file new.safetensors --json"))["round"]
+        for name in ("a-1", "a-2", "a-3"):
+            fleet.stop(name)
+        fleet.start("b-1")
+        wait_until(lambda: client.get_status().state == "isolated", "the end of the quorum read")
+
+        with pytest.raises(UnavailableError, match=f"does not know round {new_round}"):
+            client.submit_update(create_tensors(1), base_round=new_round, sample_count=1, timeout=1.0)
+
+        fleet.start("a-1", "a-2", "a-3")
+        update_id = client.submit_update(create_tensors(1), base_round=new_round, sample_count=1)
+        wait_until(lambda: client.get_update_status(update_id).round, "a commit")
+
+
+def test_wiped_box_restarts_for_another_format_without_a_storage_error(tmp_path):
+    """That restart stores the record of its ledger, and removes the temporary files of the previous start."""
+    with closing(
+        OperatedFleet(tmp_path, {"a": 3, "b": 2}, Settings(0.5, 1.0, heartbeat_interval=0.4))
+    ) as fleet:
+        fleet.provision(fleet.names, encode_weights(create_initial_weights(2000)))
+        fleet.start(*fleet.names)
+        fleet.wait_until_voting(*fleet.names)
+        (tmp_path / "new.safetensors").write_bytes(encode_weights(create_tensors(0)))
+        fleet.run_script("hubfleet model set --file new.safetensors")
+
+        for name in fleet.names:
+            fleet.kill(name)
+            shutil.rmtree(fleet.get_peer_directory(name) / "data")
+            fleet.start(name)
+            fleet.wait_until_voting(*fleet.names)
+            assert "cannot use the data directory" not in (tmp_path / f"{name}.log").read_text()
 
 
 def test_box_whose_trainer_does_not_fit_says_so_and_keeps_voting(tmp_path):

@@ -48,10 +48,6 @@ async def open_store(
     context.tasks.spawn(state.run())
     if must_save:
         await state.save()
-    # _prepare_files would remove the temporary file of the record of start_ledger.
-    await state.changed.wait_until(
-        lambda: state.storage_error or not state.saved or state.saved.acceptor.round > context.ledger.round
-    )
     await state.retry_disk_operation(lambda: _prepare_files(components, read_initial_model))
     components.store.remember_commit(context.ledger.commit)
     state.add_commit(context.ledger.commit)
@@ -156,14 +152,14 @@ async def _prepare_files(components: PeerComponents, read_initial_model: Callabl
     disk, ledger = components.context.disk, components.context.ledger
     is_unused = components.state.is_unused
 
-    def prepare_directories() -> None:
+    def remove_unused_files() -> None:
         if UNUSED_MARKER in disk.list_directory("."):  # EROFS takes precedence over ENOENT.
             disk.remove(UNUSED_MARKER)
         if is_unused:  # Store version 2 published round 0 before the first quorum read.
             disk.remove(LATEST_MODEL_PATH)
-        components.store.remove_partial_files()
 
-    await disk.run(prepare_directories)
+    await disk.run(remove_unused_files)
+    await components.store.remove_partial_files()
     await components.vector_store.load()
     await components.drain.load()
     await components.expiry_log.load()

@@ -138,9 +138,9 @@ class RoundStore:
             if round_number not in self.archived_rounds:
                 self._index_recent_file(round_number, sha256)
 
-    def remove_partial_files(self) -> None:
-        """Blocks."""
-        self.files.remove_partial_files(self._decode_commit)
+    async def remove_partial_files(self) -> None:
+        async with self._record_lock:  # DurableState may already be writing a record.
+            await self._disk.run(partial(self.files.remove_partial_files, self._decode_commit))
 
     async def sync_archive(self) -> None:
         """Sync the files of unsynced_rounds, after sync_directories. A round whose fsync fails becomes a suspect."""

@@ -167,7 +167,12 @@ class Routes:
         try:
             yield
         except (InvalidUpdateError, BodyTooLargeError) as error:
-            if base_round >= (round_number := self._peer.components.context.roster.last_replacement_round):
+            context = self._peer.components.context
+            if base_round > context.ledger.round or context.is_suspended:
+                raise UnavailableError(
+                    f"this peer does not know round {base_round}, whose model may have other tensors: {error}"
+                ) from None
+            if base_round >= (round_number := context.roster.last_replacement_round):
                 raise
             raise InvalidUpdateError(
                 f"round {round_number} has replaced the model of base_round {base_round}, and {error}"
