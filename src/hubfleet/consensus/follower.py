@@ -245,7 +245,8 @@ class Follower:
             self._links.search.lost_peers = decode_bitmap(heartbeat.lost_peers)
         is_new = self.heartbeat_time < self._liveness_check_end_time
         self.heard_peer_count = max(heartbeat.heard_peer_count, self.heard_peer_count if is_new else 0)
-        if heartbeat.heard_peer_count >= roster.quorum_size:
+        if heartbeat.heard_peer_count >= roster.quorum_size and not heartbeat.has_quorum:
+            # heard_peer_count outlasts a cut by a failure timeout, which quorum_time allows for.
             self._connected_time = self.heartbeat_time
         if heartbeat.has_pending_quorum:  # The responses answer the previous heartbeat.
             self._pending_quorum_time = self.heartbeat_time - interval
