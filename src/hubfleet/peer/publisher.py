@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable
 from functools import partial
 
@@ -17,9 +18,13 @@ from hubfleet.errors import PrunedError, UnavailableError
 from hubfleet.ledger.record import Commit
 from hubfleet.ledger.roster import ALL_SITES
 from hubfleet.runtime.buffers import Buffer
-from hubfleet.runtime.tasks import Signal, run_until_first
+from hubfleet.runtime.tasks import Signal, get_time, run_until_first
 
 logger = logging.getLogger(__name__)
+
+WRITE_INTERVAL_FACTOR = 20
+"""In durations of the last write. Rounds that follow each other faster are skipped, which leaves the disk to them."""
+MAX_WRITE_INTERVAL_SECONDS = 30.0
 
 
 class ModelPublisher:
@@ -36,6 +41,7 @@ class ModelPublisher:
         self._server = components.disseminator.server
         self._get_commit = get_commit
         self._changed = changed
+        self._next_write_time = -math.inf
 
     @property
     def pinned_round(self) -> int | None:
@@ -69,6 +75,9 @@ class ModelPublisher:
                 await self._changed.wait()
                 continue
             commit, pinned_round = inputs
+            if pinned_round is saved_pin is None and (delay := self._next_write_time - get_time()) > 0:
+                await self._changed.wait(delay)
+                continue
             try:
                 if pinned_round != saved_pin:  # Otherwise a restart could undo the pin.
                     await self._components.state.save()
@@ -137,9 +146,11 @@ class ModelPublisher:
         return commit, model or await download.fetch_model(commit)
 
     async def _write_files(self, commit: Commit, model: Buffer | None) -> None:
-        description, disk = _describe(commit), self._context.disk
+        description, disk, start_time = _describe(commit), self._context.disk, get_time()
         await disk.run(partial(write_files, disk, description, model))
         self.published = description
+        interval = WRITE_INTERVAL_FACTOR * (get_time() - start_time)
+        self._next_write_time = start_time + min(interval, MAX_WRITE_INTERVAL_SECONDS)
 
 
 def _describe(commit: Commit) -> ModelDescription:
