@@ -404,6 +404,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Storing a round as a delta beside a checkpoint](checkpoints.md)
 - [The chunk format](chunk-format.md)
 - [The roles of a large fleet](large-fleet-roles.md)
+- [What a round costs each peer](per-peer-protocol-cost.md)
 - [Encoded vectors, from the box to the hub](encoded-vectors.md)
 - [Does anything but the archive grow?](soak.md)
 - [Does the fleet learn as well as a central server?](learning.md)
