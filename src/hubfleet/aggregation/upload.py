@@ -253,11 +253,12 @@ class Upload:
         stated_seconds = max(
             transfers.estimate_wan_seconds(), context.roster.estimate_intake_seconds(hubs, size)
         )
+        slack_seconds = min(2 * self._detector.hub_timeout, context.settings.request_timeout)
         overdue_owners = []
         for owner, (_, progress) in self._senders.items():
             durations = sorted(item.duration for other, item in remote.items() if other != owner)
             median_seconds = durations[(len(durations) - 1) // 2] if durations else stated_seconds
-            timeout = max(DEADLINE_FACTOR * median_seconds, stated_seconds) + 2 * self._detector.hub_timeout
+            timeout = max(DEADLINE_FACTOR * median_seconds, stated_seconds) + slack_seconds
             if (
                 owner in self._failing_owners and owner not in plan.hubs
             ):  # No plan excludes it before the submission.
