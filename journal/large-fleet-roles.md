@@ -39,17 +39,17 @@ The record has 165 and 413 KB, and encoding the state file with it takes 1 to 2.
 `python -m benchmarks.scale run OUT --model-bytes 1e6 --round-period 0 --training-time 0 --max-site-size 2 [--peers 10000]`: all sites and hubs, with two peers per site.
 One seed, rounds 3 and later. The later columns include the failure detector's pings, which the first lacks.
 
-| per round | 300 sites, before | 300 sites | 765 sites (1 round) |
+| per round | 300 sites, before | 300 sites | 765 sites |
 | --- | --- | --- | --- |
-| coordinator: handshakes | 139 to 288 | 47 to 50 | 61 |
-| coordinator: signatures | 580 | 2 to 3 | 4 |
-| coordinator: messages | 1,561 to 1,674 | 1,606 to 1,903 | 3,796 |
-| busiest hub: handshakes | 286 to 295 | 82 to 91 | 142 |
-| busiest hub: messages | 2,067 to 2,106 | 1,264 to 1,648 | 1,905 |
-| round, s | 2.4 to 2.5 | 2.2 to 2.3 | 3.95 |
+| coordinator: handshakes | 139 to 288 | 47 to 50 | 53 to 71 |
+| coordinator: signatures | 580 | 2 to 3 | 2 to 4 |
+| coordinator: messages | 1,561 to 1,674 | 1,606 to 1,903 | 2,672 to 3,796 |
+| busiest hub: handshakes | 286 to 295 | 82 to 91 | 131 to 142 |
+| busiest hub: messages | 2,067 to 2,106 | 1,264 to 1,648 | 1,573 to 1,905 |
+| round, s | 2.4 to 2.5 | 2.2 to 2.3 | 3.95, 2.6, 2.5 |
 
-The square root of the fleets' ratio is 1.58. Most of the coordinator's messages are pings and heartbeat responses, which follow the round's length: 780 and 960 per second.
-With 765 sites, 98% of the batches had arrived after 1.34 s, as with 300, and the last after 2.71 s. That straggler was not traced. Round 2 takes twice the median in every run, also before.
+The square root of the fleets' ratio is 1.58. In the medians, the round grows by 1.14, a hub's handshakes by 1.53 and its messages by 1.42. **The coordinator's messages grow by 1.78.**
+In a run with 87 sites, most of them were pings and heartbeat responses. In round 3 with 765 sites, 98% of the batches had arrived after 1.34 s, as with 300, and the last after 2.71 s. That straggler was not traced. Round 2 takes twice the median in every run, also before.
 The simulator charges no time for CPU, so it shows the price of the groups, 0.3 to 0.45 s for Reduce, and not their gain. All 4,000 peers needed over 20 CPU minutes for round 1,
 in which the busiest hub verified 264 signatures, with 98 handshakes. 25 seeds of random faults passed with 2 hubs counting as a large plan.
 
