@@ -83,4 +83,5 @@ for free: a shard is overdue at three times their median duration, plus two susp
 | Reports count only before the close | With a collect timeout of 2 s, a hub at 1 Mbit/s held a round for 49 s | They count until the proposal |
 | Any late ping counts against a relay | On a busy LAN of 6 Mbit/s, two peers left each other while their copies advanced | A ping behind an advancing frame does not count |
 | Only one or two steps of the backoff outlast a round, since one congested hub had raised it eightfold | With round trips of 0.7 s, a live coordinator was replaced | The whole backoff stays, so such a hub slows the detection for up to 40 rounds. A shard's slack is at most 5 s |
+| A ping's time includes its handshake | With 4,000 real peers, the first ping of each round waited behind 300 handshakes, and the backoff stayed at 3.2 to 5 | A hub's heartbeat responses decide while the dial lasts |
 | The relay's pings restarted with each repeated offer | A miss was forgotten, and detection took 3.2 s | One monitor for as long as the relay holds the vector |

@@ -1,5 +1,6 @@
 """The failure detector, at the default timeouts: what a failure costs, and what must not count as one."""
 
+import asyncio
 import io
 from collections import Counter
 from functools import cache
@@ -10,6 +11,7 @@ import pytest
 from hubfleet.ledger.roster import Settings
 from hubfleet.transport.channel import Envelope
 from simulator import Host, Simulation, Site
+from simulator.network import NetworkInterface
 from tests.simulation.fleets import create_config, run_to_round
 
 MAX_DELAY_SECONDS = 3.0
@@ -94,6 +96,21 @@ def test_long_paths_replace_no_hub():
 
         assert "replacing hubs" not in timeline.getvalue()
         assert "with ballot (2," not in timeline.getvalue().partition("first to report round 1")[2]
+
+
+def test_slow_handshake_with_a_hub_starts_no_liveness_check(monkeypatch):
+    connect, timeline = NetworkInterface.connect, io.StringIO()
+
+    async def connect_slowly(interface, peer_id, *arguments):
+        await asyncio.sleep(1.8)
+        return await connect(interface, peer_id, *arguments)
+
+    with create_simulation(timeline=timeline) as simulation:
+        run_to_round(simulation, 1)
+        monkeypatch.setattr(NetworkInterface, "connect", connect_slowly)
+        run_to_round(simulation, 4)
+
+        assert "hub_monitor" not in timeline.getvalue()
 
 
 def test_false_suspicions_lengthen_the_timeout_until_stalls_replace_no_hub():

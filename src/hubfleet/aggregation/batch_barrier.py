@@ -100,7 +100,7 @@ class BatchBarrier:
             await run_until_first(
                 wait_for_arrivals(),
                 self._wait_for_deadline(start_time, delay, flushed),
-                self._probe(base_round, expected, flushed),
+                self._probe(base_round, expected, flushed, arrived),
             )
 
     async def _wait_for_deadline(self, start_time: float, delay: float, flushed: asyncio.Event) -> None:
@@ -133,7 +133,9 @@ class BatchBarrier:
         reserve_seconds = min(RESERVE_SHARE * settings.collect_timeout, settings.progress_window)
         return self._current_plan.deadline - UPLOAD_MARGIN * upload_seconds - reserve_seconds
 
-    async def _probe(self, base_round: int, expected: list[int], flushed: asyncio.Event) -> None:
+    async def _probe(
+        self, base_round: int, expected: list[int], flushed: asyncio.Event, arrived: Signal
+    ) -> None:
         """Remove from expected the peers that will not contribute. One that will is reason enough to wait."""
         context = self._context
 
@@ -154,6 +156,7 @@ class BatchBarrier:
                 self._routes.suspect(peer_id, error, start_time)
             if peer_id in expected:
                 expected.remove(peer_id)
+                arrived.notify()
             return False
 
         await asyncio.sleep(FIRST_PROBE_HEARTBEATS * context.heartbeat_interval)

@@ -33,15 +33,17 @@ class HubMonitor:
             self._context.tasks.spawn(self._back_off_if_alive(previous.coordinator))
         while True:
             if (suspect := await self._wait_for_suspect()) is not None:
+                is_dialling = self._context.messenger.is_dialling(suspect)
                 await self._check_liveness(suspect)
-                self._context.tasks.spawn(self._back_off_if_alive(suspect))
+                if not is_dialling:
+                    self._context.tasks.spawn(self._back_off_if_alive(suspect))
 
     def _list_hubs(self) -> list[int]:
         return [hub for hub in self._round.assignment.hubs if hub != self._context.peer_id]
 
     async def _wait_for_suspect(self) -> int | None:
         """Return None if the hubs change first."""
-        hubs, detector = self._list_hubs(), self._detector
+        context, liveness, hubs, detector = self._context, self._liveness, self._list_hubs(), self._detector
 
         async def wait_for_other_hubs() -> int | None:
             await self._changed.wait_until(lambda: self._list_hubs() != hubs)
@@ -49,11 +51,16 @@ class HubMonitor:
 
         async def monitor_hub(hub: int) -> int | None:
             """A heartbeat response passes through several peers, any of which may stall, so pings count too."""
-            return await detector.wait_for_suspicion(
-                hub, lambda: detector.hub_timeout, lambda: self._liveness.add_live_peer(hub, get_time())
-            )
+            while True:
+                await detector.wait_for_suspicion(
+                    hub, lambda: detector.hub_timeout, lambda: liveness.add_live_peer(hub, get_time())
+                )
+                # The first ping's handshake waits behind those of every site, so the responses decide meanwhile.
+                recent_peers = liveness.get_live_peers(get_time(), max_age=2 * context.heartbeat_interval)
+                if not (context.messenger.is_dialling(hub) and has_bit(recent_peers, hub)):
+                    return hub
 
-        lost_peers = self._round.assignment.unreachable_peers & ~self._liveness.checked_peers
+        lost_peers = self._round.assignment.unreachable_peers & ~liveness.checked_peers
         suspicions = [monitor_hub(hub) for hub in hubs if not has_bit(lost_peers, hub)]
         return await run_until_first(wait_for_other_hubs(), *suspicions)
 

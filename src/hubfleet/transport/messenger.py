@@ -314,6 +314,10 @@ class Messenger:
             if peer_id != self._peer_id and not self._find_pooled(peer_id):
                 self._start_dial(peer_id)
 
+    def is_dialling(self, peer_id: int) -> bool:
+        """Return whether a dial to peer_id is in progress, and the one before it has not failed."""
+        return peer_id in self._dials and peer_id not in self._failed_dials
+
     def is_sending_to(self, peer_id: int) -> bool:
         """Return whether a request to peer_id would share its connection with the payload of another."""
         channel = self._find_pooled(peer_id)
