@@ -24,6 +24,7 @@ def run_fleet(
     round_count=1,
     round_period=10.0,
     first_uplink_mbit=10.0,
+    training_time=3.0,
     **options,
 ):
     """The links become too slow for promise P4, so that is not checked."""
@@ -32,7 +33,7 @@ def run_fleet(
         settings=Settings(
             round_period, 15.0, hub_count=2, max_staleness=10000, heartbeat_interval=heartbeat_interval
         ),
-        training_time=3.0,
+        training_time=training_time,
         coordinates_per_peer=4096,
         chunk_count=chunk_count,
         scaled_model_bytes=model_bytes,
@@ -88,8 +89,11 @@ def test_slow_upload_finishes_at_any_rate_chunk_size_and_heartbeat(seed):
 @pytest.mark.parametrize("site_size", [1, 2], ids=["whole copy", "batch"])
 @pytest.mark.parametrize("outage_seconds", [12.0, 31.0])
 def test_upload_resumes_after_each_outage(site_size, outage_seconds):
-    """One upload needs 400 s, and the link is never up for more than 70 s."""
-    with run_fleet((site_size, 3, 3), 10e6, chunk_count=64) as simulation:
+    """One upload needs 400 s, and the link is never up for more than 70 s.
+
+    A relay sends its batch 3 s into a round to meet the collect timeout, so a later update needs a second upload.
+    """
+    with run_fleet((site_size, 3, 3), 10e6, chunk_count=64, training_time=0.5) as simulation:
         site = simulation.hosts[:site_size]
         get_ports(simulation, site[0]).uplink.set_rate(0.2)
         for _ in range(12):
