@@ -10,7 +10,7 @@ import numpy as np
 import safetensors.numpy
 from numpy.typing import NDArray
 
-from promise_check.rounding import compute_rms, list_rounding_violations
+from promise_check.rounding import MAX_BOUND_OVER_CHANGE, compute_rms, list_rounding_violations
 from promise_check.workload import compute_weight
 from testbed.recording import PeerTimeline
 from testbed.views import RoundView
@@ -66,6 +66,11 @@ def verify_rounds(
                 f"and the fleet is {precision}"
             )
         results.append(_verify_round(view, previous_weights, weights, seed, profile, max_update_norm))
+        is_ordinary = [update.base_round for update in view.updates] == [parent.round] * (
+            view.peer_count or 0
+        )
+        if is_ordinary and (ratio := results[-1].bound_over_change) > MAX_BOUND_OVER_CHANGE:
+            raise VerificationError(f"the error bound of round {view.round} is {ratio:.2f} of its change")
         previous_weights = weights
     return results
 

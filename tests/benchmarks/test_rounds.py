@@ -116,7 +116,8 @@ def create_compact_history(summed_updates, round_values, bound_factor=1.0, min_s
         return before + step * round_values((after - before) / step)
 
     (parent, view), read_model = create_history(COMPACT_UPDATES, summed_updates, round_change)
-    return [parent, msgspec.structs.replace(view, precision="compact", error_bounds=bounds)], read_model
+    fields = {"precision": "compact", "error_bounds": bounds, "peer_count": len(COMPACT_UPDATES)}
+    return [parent, msgspec.structs.replace(view, **fields)], read_model
 
 
 def round_stochastically(values):
@@ -143,6 +144,7 @@ def test_compact_round_passes_only_in_a_compact_fleet():
         ((COMPACT_UPDATES[1:], round_stochastically), "largest error"),
         ((COMPACT_UPDATES + COMPACT_UPDATES[:1], round_stochastically), "largest error"),
         ((COMPACT_UPDATES, round_stochastically, 0.8), "the record's bound"),
+        ((COMPACT_UPDATES, round_stochastically, 3.0), "0.61 of its change"),
         ((COMPACT_UPDATES, round_stochastically, 1.0, 100), "is rounded, although"),
         ((COMPACT_UPDATES, np.floor, 2.0), "upwards"),
         ((COMPACT_UPDATES, np.trunc, 2.0), "along its change"),
