@@ -187,3 +187,21 @@ def test_earlier_roster_change_does_not_end_the_drain_of_a_marker(marker):
 
         with pytest.raises(UnavailableError, match="acknowledges no new update"):
             submit_update(simulation, owner)
+
+
+def test_newer_roster_does_not_end_the_lease_of_a_drain_marker():
+    """The state file may lag the marker, whose removal can then still commit under that newer roster."""
+    with run_fleet(2, 3, 3, is_audited=False) as simulation:
+        owner, via = simulation.hosts[0], simulation.hosts[-1]
+        simulation.workload.is_submitting = False
+        owner.kill()
+        commit_change(simulation, via, config={"": {"epochs": 2}})
+        owner.disk.files.overwrite_file("draining", b"")
+        owner.start()
+        simulation.run_until(lambda: owner.get_status().state == "active", 60, "the catch-up")
+        simulation.run_for(2.0)
+
+        assert owner.ledger.roster.version == via.ledger.roster.version > 0
+        with pytest.raises(UnavailableError, match="removing"):
+            submit_update(simulation, owner)
+        simulation.run_until(lambda: not owner.disk.files.find_inode("draining"), 300, "the end of the lease")
