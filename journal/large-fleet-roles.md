@@ -57,6 +57,8 @@ in which the busiest hub verified 264 signatures, with 98 handshakes. 25 seeds o
 After a hub's death, one peer that was no hub had sent 35 times the median. It reproduces with 60 simulated sites: 2,557 and 2,222 messages from two peers, against 141.
 Every site retries the dead hub twice a second, through the heartbeat tree. The hub's parent there tries a random neighbour, whose route leads back to the parent, until the 16 hops are used.
 A request now never returns on the link it came from. With that and the faster failure detection, the busiest such peer sent 346.
+That is a reproduction, and no trace of the original run. 4,000 real peers later showed another burst, after a partition healed: one peer sent 9,918 messages, nearly all replies,
+on 963 connections. It may be the first archive replica of the missed rounds.
 
 ## What a cluster should confirm
 1. The coordinator's CPU at 4,000 is below 1 s, and a 1 MB round near 4 s. The estimate is 0.3 s plus about 2,000 messages and 50 handshakes.
