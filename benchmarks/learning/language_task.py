@@ -26,8 +26,8 @@ from benchmarks.learning.torch_task import (
 )
 from testbed.verification import VerificationError
 
-LEARNING_RATE = 0.002
-VOCABULARY_SIZE, WINDOW_LENGTH, WIDTH = 8192, 64, 128
+LEARNING_RATE = 0.004
+VOCABULARY_SIZE, WINDOW_LENGTH, WIDTH = 2048, 16, 64
 TEST_INTERVAL = 20
 """Every 20th window is a test window."""
 TEST_BATCH_SIZE = 512
