@@ -11,6 +11,7 @@ from promise_check.rounding import RoundingSeries, compute_rms
 from promise_check.running_variance import STATISTIC_NAME, list_statistic_errors
 from promise_check.workload import (
     Weights,
+    apply_server_step,
     compute_changes,
     compute_formula_error,
     create_initial_weights,
@@ -66,7 +67,14 @@ class Auditor:
             if settings.has_statistic:
                 statistics[number] = models[number].pop(STATISTIC_NAME)
                 statistic_errors = list_statistic_errors(records[0], statistics)
-            changes = await asyncio.to_thread(compute_changes, records[0], models, trainer_peers)
+            self.clients.parameter_counts[number] = sum(tensor.size for tensor in models[number].values())
+            changes = {}  # `replacements` checks the hash of a replaced model.
+            if not records[0].get("is_replaced"):
+                means = await asyncio.to_thread(compute_changes, records[0], models, trainer_peers)
+                changes = apply_server_step(records[0], models, means)
+            else:
+                self.clients.replacement_round = number
+                self._rounding_series.clear()
             for record in records:
                 self.recorder.append("round", **record)
             self.recorder.append(
@@ -87,7 +95,7 @@ class Auditor:
             for rejection in records[0]["rejected"]:
                 if rejection["reason"].startswith("outlier"):
                     self.clients.rounds_by_id[rejection["update_id"]] = number
-            if not trainer_peers:
+            if not trainer_peers and not settings.has_controls:
                 del models[number - 1]
             self.verified_round = number
 

@@ -6,6 +6,7 @@ from promise_check import scenarios
 from promise_check.dtypes import INITIAL_TENSORS
 from promise_check.feature_scenarios import (
     archive,
+    controls,
     data_path,
     destruction,
     disks,
@@ -23,6 +24,7 @@ from promise_check.settings import Settings
 
 create_settings = partial(Settings, is_observed=True)
 create_recovery_settings = partial(create_settings, has_recovery=True)
+create_control_settings = partial(create_settings, (3, 2, 2), has_controls=True, has_trainers=True)
 create_odd_settings = partial(Settings, has_statistic=True, is_started_by_scenario=True)
 
 SCENARIOS = {
@@ -77,6 +79,16 @@ SCENARIOS = {
     "slow_fsync": (disks.run_slow_fsync, create_settings((3, 2, 2))),
     "low_disks": (disks.run_low_disks, create_settings(has_own_disks=True)),
     "precision_switches": (precision.run_precision_switches, create_settings((5, 2, 2), has_trainers=True)),
+    "controls": (controls.run_controls, create_control_settings()),
+    "controls_compact": (controls.run_controls, create_control_settings(precision="compact")),
+    "controls_recovery": (
+        controls.run_controls_with_recoveries,
+        create_recovery_settings((3, 2, 1), has_controls=True, precision="compact"),
+    ),
+    "controls_upgrade": (
+        controls.run_controls_after_upgrade,
+        Settings((3, 2, 2), has_controls=True, starts_on_old_release=True, has_eight_bit_batches=True),
+    ),
     "compact_random": (scenarios.run_random_faults, create_settings(precision="compact")),
     "compact_dtypes": (
         updates.run_arithmetic,

@@ -55,6 +55,8 @@ class Clients:
         self.override_sample_count: Callable[[str, int], int | None] = lambda peer, base_round: None
         self.lateness: dict[str, int] = {}  # By peer: the rounds by which its updates' base rounds lag.
         self.statistics: dict[int, np.ndarray] = {}  # By round. Filled by the auditor.
+        self.parameter_counts: dict[int, int] = {}  # By round. Filled by the auditor.
+        self.replacement_round = 0  # The latest round of `model set`. Set by the auditor.
         self.latest_round = 0
         self.on_new_round: Callable[[dict], None] = lambda status: None
         self.base_rounds: dict[str, int] = {}  # By the id of each acknowledged update.
@@ -129,7 +131,8 @@ class Clients:
         ]
 
     def is_settled(self, update_id: str, as_of_round: int) -> bool:
-        return self.rounds_by_id.get(update_id, math.inf) <= as_of_round
+        is_replaced = self.base_rounds[update_id] < self.replacement_round <= as_of_round
+        return is_replaced or self.rounds_by_id.get(update_id, math.inf) <= as_of_round
 
     async def _watch_status(self, peer: str) -> None:
         interval = self.settings.poll_interval
@@ -164,6 +167,8 @@ class Clients:
                 continue
             if self.settings.has_statistic and number not in self.statistics:
                 continue
+            if self.settings.has_controls and number not in self.parameter_counts:
+                continue
             if peer in self.download_peers:
                 code, _ = await self.send_request(peer, f"rounds/{number}/model")
                 if code != 200:
@@ -192,7 +197,8 @@ class Clients:
 
     def _create_tensor_groups(self, key: dict) -> dict[str, Weights]:
         """Return the float32 deltas of an update, by the kind of tensor whose norm is limited."""
-        groups = {"parameters": create_delta(self.settings.parameter_count, **key)}
+        parameter_count = self.parameter_counts.get(key["base_round"], self.settings.parameter_count)
+        groups = {"parameters": create_delta(parameter_count, **key)}
         if self.settings.has_statistic:
             base = self.statistics[key["base_round"]]
             groups["statistics"] = {STATISTIC_NAME: create_statistic_delta(key, base)}

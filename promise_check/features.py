@@ -118,6 +118,8 @@ def check_stable_model(history: History) -> Iterator[str]:
     previous_rounds = defaultdict(int)
     for event in history.events["stable_model"]:
         peer, time, number = event["peer"], event["time"], rounds_by_hash.get(event["model_hash"], -1)
+        if history.settings.has_controls and (event["model_hash"] is None or event["mode"] == 0o644):
+            continue  # `pins` checks the order.
         if time < history.load_end and (number < previous_rounds[peer] or event["mode"] != 0o644):
             report_times = [
                 status["time"]
@@ -138,7 +140,8 @@ def check_stable_model(history: History) -> Iterator[str]:
 
 def check_stable_model_delay(history: History) -> Iterator[str]:
     rounds_by_hash = {record["model_hash"]: number for number, record in history.rounds.items()}
-    for peer, statuses in history.statuses.items() if history.settings.is_observed else ():
+    is_latest_served = history.settings.is_observed and not history.settings.has_controls
+    for peer, statuses in history.statuses.items() if is_latest_served else ():
         versions = [event for event in history.events["stable_model"] if event["peer"] == peer]
         intervals = history.intact_intervals.get(peer, []) + history.cut_off_intervals.get(peer, [])
         for status, (start, end) in itertools.product(statuses, intervals):

@@ -36,9 +36,15 @@ def measure_commit_gaps(history: History) -> Iterator[Delay]:
     return _list_quorum_gaps(history, history.commit_times, "no round committed")
 
 
+def _subtract_pauses(history: History, delays: Iterator[Delay]) -> Iterator[Delay]:
+    for duration, start, subject in delays:
+        yield duration - history.measure_pause(start, start + duration), start, subject
+
+
 def measure_update_gaps(history: History) -> Iterator[Delay]:
     numbers = sorted(number for number, record in history.rounds.items() if record["updates"])
-    return _list_quorum_gaps(history, list(map(history.get_commit_time, numbers)), "no update committed")
+    times = list(map(history.get_commit_time, numbers))
+    return _subtract_pauses(history, _list_quorum_gaps(history, times, "no update committed"))
 
 
 def measure_catch_ups(history: History) -> Iterator[Delay]:
@@ -63,6 +69,10 @@ def measure_catch_ups(history: History) -> Iterator[Delay]:
 
 
 def measure_inclusion_delays(history: History) -> Iterator[Delay]:
+    return _subtract_pauses(history, _list_inclusion_delays(history))
+
+
+def _list_inclusion_delays(history: History) -> Iterator[Delay]:
     """Yield, for intact peers, the times between included updates and the wait of each acknowledged one."""
     inclusion_times = defaultdict(list)
     for update in history.included:
@@ -71,7 +81,10 @@ def measure_inclusion_delays(history: History) -> Iterator[Delay]:
         for start, end in intervals:
             yield from _list_gaps(inclusion_times[peer], start, end, f"{peer} had no update included")
     for answer in history.acknowledgements:
-        if number := history.rounds_by_id.get(answer["update_id"]):
+        number = history.rounds_by_id.get(answer["update_id"]) or history.find_replacement_round(
+            answer["base_round"]
+        )
+        if number < math.inf:
             for start, end in history.intact_intervals.get(answer["peer"], []):
                 start, end = max(start, answer["time"]), min(end, history.get_commit_time(number))
                 yield end - start, start, f"{get_update_key(answer)} stayed deferred"
@@ -157,6 +170,8 @@ def check_availability(history: History) -> Iterator[str]:
         if answer["code"] == 503 and answer["peer"] in slow_peers and "second peer" in answer["message"]:
             continue
         start = answer["time"] - answer["duration"]
+        if any(abs(start - event["time"]) < DETECTION_TIME for event in history.events["replacement"]):
+            continue  # Other tensors restart the peer. `answers` checks a 422.
         if (
             answer["code"] == 503
             and "removing" in str(answer["message"])
@@ -181,6 +196,10 @@ def check_empty_rounds(history: History) -> Iterator[str]:
             record
             for number, record in history.rounds.items()
             if condition["time"] + DETECTION_TIME < history.get_commit_time(number) < following["time"]
+            and not record.get("is_replaced")
+            and not history.measure_pause(
+                history.get_commit_time(number - 1), history.get_commit_time(number)
+            )
         ]
         empty_count = sum(not record["updates"] for record in records)
         if empty_count > max(1, MAX_EMPTY_ROUND_SHARE * len(records)):

@@ -30,7 +30,10 @@ def provision_fleet(
         ",".join([peer, site, *format_addresses(host_addresses[peer], index)])
         for index, (peer, site) in enumerate(settings.assign_sites().items())
     ]
-    (directory / "peers.csv").write_text("\n".join([INVENTORY_HEADER, *rows, ""]))
+    rows.insert(0, INVENTORY_HEADER)
+    if settings.has_eight_bit_batches:
+        rows = [f"{row},{8 if index else 'batch_bits'}" for index, row in enumerate(rows)]
+    (directory / "peers.csv").write_text("\n".join([*rows, ""]))
     weights = create_initial_weights(settings.parameter_count)
     weights |= {name: INITIAL_TENSORS[name] for name in settings.extra_tensors}
     if settings.has_statistic:

@@ -20,6 +20,9 @@
 | stable_model, open_model | A new `data/model.safetensors`, and whether an earlier one changed while it was open |
 | scrape, overview | `GET /metrics` between two statuses, and the rounds of the dashboard |
 | precision | What an operator's command printed: the fleet has `precision` after `round` |
+| control | What an operator's command committed in `round`: the new value of some fields of `Controls` |
+| replacement | What `model set` committed in `round`: the `model_hash` of the operator's file or `source_round` |
+| upgrade | The old release has stopped, and may have decided `round` |
 | observation | The `expected` and `actual` result of a documented step |
 | load_end, error | The end of the submissions, and a failure of the scenario or of a peer process |
 | end | Optional. The conditions hold until now, and the records were read up to `round` |
@@ -36,6 +39,7 @@ from promise_check.settings import Settings
 
 REJECTED_RMS = {"parameters": 1e12, "statistics": 1e24}
 CLOSING_KEY_COUNT = 24
+REPLACED_REASON = "model_replaced"
 RECORD_NAME = "record.jsonl"
 RUN_DIRECTORY_VARIABLE = "PROMISE_CHECK_RUN_DIRECTORY"
 
@@ -153,6 +157,19 @@ class History:
             if later_base_round > base_round
         )
         return rounds[CLOSING_KEY_COUNT - 1] if len(rounds) >= CLOSING_KEY_COUNT else math.inf
+
+    def find_replacement_round(self, base_round: int) -> float:
+        """Return the round that replaced the model of `base_round`, or infinity."""
+        rounds = (event["round"] for event in self.events["replacement"] if event["round"] > base_round)
+        return min(rounds, default=math.inf)
+
+    def measure_pause(self, start: float, end: float) -> float:
+        """Return the seconds from `start` to `end` in which the fleet was paused."""
+        changes = [event for event in self.events["control"] if "is_paused" in event]
+        times = [min(end, max(start, self.get_commit_time(event["round"]))) for event in changes] + [end]
+        return sum(
+            times[index + 1] - times[index] for index, event in enumerate(changes) if event["is_paused"]
+        )
 
     def get_oldest_round(self) -> int:
         return max((event["oldest_round"] for event in self.events["prune"]), default=0)

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from promise_check import features, limits, liveness, safety
+from promise_check import controls, features, limits, liveness, safety
 from promise_check.record import History
 
 PRINTED_VIOLATION_COUNT = 4
@@ -29,6 +29,7 @@ CHECKS = {
         **vars(liveness),
         **vars(limits),
         **vars(features),
+        **vars(controls),
         "check_scenario": check_scenario,
     }.items()
     if name.startswith("check_")

@@ -6,11 +6,14 @@ import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from promise_check.record import History, get_update_key
+from promise_check.controls import list_released_rounds
+from promise_check.record import REPLACED_REASON, History, get_update_key
 from promise_check.settings import compute_quorum_size
 from promise_check.workload import compute_update_weight
 
 FORMULA_TOLERANCE = 1e-7  # One rounding to float32 is a relative error of up to 6e-8.
+MOMENTUM_TOLERANCE = 2e-7  # The check derives the last change from two rounded models.
+EIGHT_BIT_TOLERANCE = 3e-3  # Two steps of 1/127 of the largest value of a delta.
 REFUSED_LATER_KEY_COUNT = 16  # A peer takes no update that has this many later ones.
 UPDATE_ID_PATTERN = re.compile(r"^(\d+-\d+)-[0-9a-f]+$")  # A peer id, a base round and a digest.
 
@@ -34,7 +37,10 @@ def check_chain(history: History) -> Iterator[str]:
             yield f"the record of round {number} or of its parent was never served"
         elif record["parent_hash"] != parent["record_hash"]:
             yield f"parent_hash of round {number} is not record_hash of round {number - 1}"
-        elif not record["updates"] and record["model_hash"] != parent["model_hash"]:
+        elif (
+            not (record["updates"] or record.get("is_replaced"))
+            and record["model_hash"] != parent["model_hash"]
+        ):
             yield f"round {number} has no update, but changes model_hash"
 
 
@@ -74,8 +80,9 @@ def check_copies(history: History) -> Iterator[str]:
 def check_archive(history: History) -> Iterator[str]:
     events = {event["round"]: event for event in history.events["archive"]}
     members = set(history.events["roster"][-1]["members"])
+    released_rounds = list_released_rounds(history.events["control"], max(history.rounds, default=0))
     for number in range(sum(commit_time <= history.load_end for commit_time in history.commit_times)):
-        expected_code = 410 if number < history.get_oldest_round() else 200
+        expected_code = 410 if number < history.get_oldest_round() or number in released_rounds else 200
         event = events.get(number, {"code": None})
         if event["code"] != expected_code:
             yield f"the model of round {number} got status {event['code']}, expected {expected_code}"
@@ -116,8 +123,12 @@ def check_ledger(history: History) -> Iterator[str]:
 
 def check_formula(history: History) -> Iterator[str]:
     errors = {event["round"]: event["formula_error"] for event in history.events["model"]}
-    for number in history.rounds:
-        if not errors.get(number, math.nan) <= FORMULA_TOLERANCE:
+    last_eight_bit_round = max((event["round"] for event in history.events["upgrade"]), default=-1)
+    for number, record in history.rounds.items():
+        tolerance = FORMULA_TOLERANCE if record.get("momentum_round") is None else MOMENTUM_TOLERANCE
+        if history.settings.has_eight_bit_batches and number <= last_eight_bit_round:
+            tolerance = EIGHT_BIT_TOLERANCE
+        if not errors.get(number, math.nan) <= tolerance:
             yield f"the model of round {number} differs from the formula by {errors.get(number)}"
 
 
@@ -144,8 +155,9 @@ def check_acknowledged(history: History) -> Iterator[str]:
     keys = {update["update_id"]: get_update_key(update) for update in history.included}
     for answer in history.acknowledgements:
         update_id, key = answer["update_id"], get_update_key(answer)
-        if update_id in history.outlier_ids:
-            continue
+        is_replaced = history.find_replacement_round(answer["base_round"]) < math.inf
+        if update_id in history.outlier_ids or (is_replaced and update_id not in keys):
+            continue  # `update_states` and `replacements` check the rejection.
         is_destroyed = update_id in last_copy_ids and loss_counts[update_id] >= 2
         if keys.get(update_id) != key and not is_destroyed and not _may_expire(history, answer):
             yield f"{key}, acknowledged as {update_id} at {history.format_time(answer['time'])}, is in no round"
@@ -170,7 +182,8 @@ def check_trainers(history: History) -> Iterator[str]:
                 yield f"the fit {get_update_key(fit)} follows one for base round {previous['base_round']}"
             # A peer refuses the result of a fit that has outlasted the staleness window.
             is_refused = history.get_commit_time(history.get_last_round(previous["base_round"])) < fit["time"]
-            is_excused = is_refused or fit is final_fits.get(fit["peer"])
+            is_replaced = history.find_replacement_round(previous["base_round"]) < math.inf
+            is_excused = is_refused or is_replaced or fit is final_fits.get(fit["peer"])
             if (fit["peer"], previous["base_round"]) not in included_keys and not is_excused:
                 yield f"the trainer's update {get_update_key(previous)} is in no round"
         previous_fits[fit["peer"], fit["process_id"]] = fit
@@ -190,6 +203,7 @@ def check_update_states(history: History) -> Iterator[str]:
         base_round = answer["base_round"]
         number = history.rounds_by_id.get(event["update_id"])
         expiry = math.inf if number else history.get_closing_round(answer["peer"], base_round), "expired"
+        expiry = min(expiry, (history.find_replacement_round(base_round), REPLACED_REASON))
         last_round, reason = rejections.get(event["update_id"], expiry)
         if event["code"] != 200:
             is_correct = event["code"] == 410 and (number or base_round + 1) < history.get_oldest_record()
@@ -230,7 +244,9 @@ def check_answers(history: History) -> Iterator[str]:
         is_new = get_update_key(answer) not in included_keys or answer["peer"] in lossy_peers
         last_round = history.get_last_round(answer["base_round"])
         is_too_old = history.get_commit_time(last_round) < answer["time"] + 1
-        is_expired = is_new and (is_too_old or _may_have_forgotten_keys(history, answer))
+        replacement_round = history.find_replacement_round(answer["base_round"])
+        is_expired = "has replaced the model" in str(answer["message"]) and replacement_round < math.inf
+        is_expired |= is_new and (is_too_old or _may_have_forgotten_keys(history, answer))
         if not (
             answer["code"] in (None, 202, 503)
             or (answer["code"] == 422 and (is_expired or answer["peer"] in removed))

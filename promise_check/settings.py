@@ -23,6 +23,8 @@ class Settings:
     is_observed: bool = False  # Updates have a metric, and an `Observer` watches each peer.
     extra_tensors: tuple[str, ...] = ()  # Keys of `dtypes.INITIAL_TENSORS`, beside the float32 tensors.
     precision: str = "exact"  # At the start.
+    has_controls: bool = False  # The operator pins, replaces the model, pauses and changes settings.
+    has_eight_bit_batches: bool = False  # The inventory of the old release has `batch_bits` 8.
     poll_interval: float = 0.2
     isolation_limit: float = 15
     catch_up_limit: float = 60

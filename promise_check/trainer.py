@@ -40,8 +40,9 @@ class RecordingTrainer:
             return self._inject_failure(self.failure_path.read_text(), weights, key)
         delta = create_delta(sum(tensor.size for tensor in weights.values()), **key)
         rms = {"parameters": compute_rms(delta.values())}
+        config = dict(getattr(context, "config", {}))  # Release 0.3.0 has none.
         self.recorder.append(
-            "fit", **key, rms=rms, process_id=os.getpid(), weights_hash=hash_weights(weights)
+            "fit", **key, rms=rms, process_id=os.getpid(), weights_hash=hash_weights(weights), config=config
         )
         trained = {name: weights[name] + delta[name] for name in weights}
         metrics = create_metrics(sample_count) if self.has_metrics else {}

@@ -98,6 +98,17 @@ def compute_changes(record: dict, models: dict[int, Weights], trainer_peers: set
     return changes
 
 
+def apply_server_step(record: dict, models: dict[int, Weights], means: Weights) -> Weights:
+    """Return the round's change. `models` has the record's `momentum_round` and its parent."""
+    changes = {name: record.get("server_learning_rate", 1) * mean for name, mean in means.items()}
+    if (number := record.get("momentum_round")) is not None and not record["is_momentum_lost"]:
+        for name, change in changes.items():
+            change += record["server_momentum"] * (
+                models[number][name].astype(np.float64) - models[number - 1][name]
+            )
+    return changes
+
+
 def compute_formula_error(record: dict, models: dict[int, Weights], changes: Weights) -> float:
     """Return the largest |actual - expected| / (1 + |expected|) in the tensors for which `record` has no bound."""
     previous, actual = models[record["round"] - 1], models[record["round"]]

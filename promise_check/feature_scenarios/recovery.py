@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from collections.abc import Set
 from pathlib import Path
 
 from promise_check import faults
@@ -22,7 +23,9 @@ async def exclude_from_history(fleet: Fleet, peers: list[str]) -> None:
     require_condition(is_settled, f"the updates before round {number} were not included in 60 s")
 
 
-async def recover_fleet(fleet: Fleet, lost: list[str], added: tuple[str, ...] = ()) -> dict:
+async def recover_fleet(
+    fleet: Fleet, lost: list[str], added: tuple[str, ...] = (), released_rounds: Set[int] = frozenset()
+) -> dict:
     """Run the command without and with `--yes`, and compare its result with the survivors' disks."""
     survivors, arguments = fleet.list_other_members(lost), ["recover"]
     peer = fleet.random.choice(survivors)
@@ -58,7 +61,7 @@ async def recover_fleet(fleet: Fleet, lost: list[str], added: tuple[str, ...] = 
     require_condition(result.get("is_recovered") and not result["exit_code"], f"recover returned {result}")
     fleet.recorder.append("recovery", **result, held_update_ids=held_update_ids)
     fleet.recorder.append("roster", round=result["round"], members=fleet.members, removed=lost)
-    missing_rounds = set(range(committed_round)) - held_rounds
+    missing_rounds = set(range(committed_round)) - held_rounds - released_rounds
     expected = {"survivors": survivors, "removed": lost, "added": added, "missing_rounds": missing_rounds}
     for field, values in expected.items():
         fleet.record_value(f"{field} of recover", sorted(values), sorted(result[field]))

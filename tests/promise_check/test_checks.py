@@ -259,6 +259,41 @@ ROUND_5_IS_COMPACT = combine_edits(
     set_fields("round", {"round": 5}, precision="compact", error_bounds={"kernel": 0.01}),
     set_fields("model", {"round": 5}, bound_over_change=0.4),
 )
+PIN_ROUND_3 = combine_edits(
+    add_observer_events,
+    change_settings(has_controls=True),
+    add_event(kind="control", time=50, round=5, pins={"": 3}),
+    add_event(kind="control", time=100, round=10, pins={}),
+    set_fields("stable_model", {"round": range(5, 10)}, model_hash="model-3"),
+)
+REPLACE_MODEL = combine_edits(
+    add_event(kind="replacement", time=50, round=5, model_hash="model-5", source_round=None),
+    set_fields("round", {"round": 5}, is_replaced=True, source_round=None, updates=[]),
+    remove_events("update_state"),
+    *(
+        add_event(
+            kind="update_state",
+            time=60,
+            peer="b",
+            update_id=f"{peer}-4",
+            code=200,
+            body={"state": "rejected", "reason": "model_replaced", "as_of_round": 5},
+        )
+        for peer in "abce"
+    ),
+)
+SET_MOMENTUM = combine_edits(
+    add_event(kind="control", time=290, round=29, server_momentum=0.9),
+    set_fields("round", {"round": 30}, server_momentum=0.9, momentum_round=29, is_momentum_lost=False),
+)
+SET_CONFIG = combine_edits(
+    add_event(kind="control", time=280, round=28, config={"epochs": 2}),
+    set_fields("fit", {"base_round": range(28, 30)}, config={"epochs": 2}),
+)
+KEEP_28_ROUNDS = combine_edits(
+    add_event(kind="control", time=100, round=10, keep_rounds=28, keep_every=2),
+    set_fields("archive", {"round": 1}, code=410, model_hash=None),
+)
 # Each key is an edit that keeps the record valid, and its value lists the edits that then violate a check.
 FEATURE_EDITS = {
     RECOVER: [
@@ -348,6 +383,37 @@ FEATURE_EDITS = {
     ],
     add_event(kind="slow_fsync", time=100, duration=50, delay=1): [
         ("durable_acknowledgement", set_fields("answer", {"update_id": "a-6"}, time=62.5)),
+    ],
+    PIN_ROUND_3: [
+        ("pins", add_stable_model(75, "model-7")),
+        ("pins", add_stable_model(99.9, "model-9")),  # Until the catch-up after the end of the pin.
+        ("pins", add_stable_model(125, "model-3")),
+        ("pins", add_stable_model(75, None)),
+        ("pins", remove_events("stable_model", peer="a", round=range(5, 10))),
+    ],
+    REPLACE_MODEL: [
+        ("replacements", set_fields("replacement", {}, model_hash="other")),
+        ("replacements", set_fields("round", {"round": 7}, is_replaced=True)),
+        ("replacements", edit_updates(6, lambda updates: updates[0].update(base_round=3))),
+        ("replacements", remove_events("update_state", update_id="a-4")),
+        ("acknowledged", edit_updates(6, lambda updates: updates.pop(0))),
+        ("answers", set_fields("answer", {"update_id": "a-5"}, code=422, message="has replaced the model")),
+    ],
+    SET_MOMENTUM: [
+        ("momentum", set_fields("round", {"round": 30}, momentum_round=28)),
+        ("momentum", set_fields("round", {"round": 30}, momentum_round=None)),
+        ("momentum", set_fields("round", {"round": 30}, is_momentum_lost=True)),
+        ("momentum", set_fields("round", {"round": 29}, server_momentum=0.9)),
+    ],
+    SET_CONFIG: [
+        ("pause_and_config", set_fields("fit", {"base_round": 27}, config={"epochs": 2})),
+        ("pause_and_config", set_fields("control", {}, is_paused=True)),
+    ],
+    KEEP_28_ROUNDS: [
+        ("archive", set_fields("archive", {"round": 1}, code=200)),
+        ("archive", set_fields("archive", {"round": 2}, code=410)),
+        ("archive", set_fields("archive", {"round": 3}, code=410)),
+        ("archive", set_fields("control", {}, pins={"": 1})),
     ],
     ROUND_5_IS_COMPACT: [
         ("precision", set_fields("precision", {}, round=5)),
