@@ -34,3 +34,9 @@ shard, against 2.2 s for its bytes, and the commit takes 1.1 to 1.5 s (three rou
 - **Not storing empty deltas in the exact precision.** One empty round broke the range, so a mostly frozen model caught up by 1.00 M instead of 0.14 M.
 
 A path that stalls for 25 s, as on the only neighbour's damaged file, gives way to the whole model.
+
+## The records of missed rounds
+
+After a partition of 4,000 real peers had healed, one peer that was no hub accepted 963 connections and sent 9,918 messages. The likely cause, from reading the code:
+each returning peer looks up the outcome of its pending update, and every search began at the first archive replica. Searches now start at different replicas,
+those with fast uplinks first. That divides the burst by at most five, and has not been measured at that size. Each peer still fetches the record itself, not once for its site.

@@ -49,3 +49,6 @@ model, the delta and the peer's own update are the old peak, and the encoding of
 0.4 M at 11 peers, 0.16 M at 24, and 0.001 M at 4,000. Encoding into one preallocated array changed nothing (peaks of 391 to 461 MB against 415 to 465), and was dropped.
 
 After a start, the stable path, the trainer and the symbols each read their own copy of the model. They now share one.
+
+With 400 MB in the compact precision, five of 6 real peers peaked at 2.5 to 2.6 M (one run of three rounds): the cached model, and either the next one or the trainer's delta.
+The sixth reached 3.3 M after the last round, while it loaded further models from its disk beside both.

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import copy
 import math
+from collections import deque
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from functools import partial
 from itertools import chain, islice
@@ -319,10 +320,12 @@ class History:
         """Yield each peer once, the likely replicas first."""
         live_peers = self._context.ledger.record.live_peers
         placement = copy.copy(self._placement)  # The roster may change during the search.
-        seen: set[int] = set()
+        # After an outage, every returning peer needs the same records at once.
+        replicas, seen = deque(self.select_live_replicas(round_number)), set[int]()
+        replicas.rotate(self._context.peer_id)
         for peer_id in chain(
             hints,
-            self.select_live_replicas(round_number),
+            sorted(replicas, key=self._context.roster.is_slow_source),
             (item for item in placement.iterate_former_replicas(round_number) if has_bit(live_peers, item)),
             [self._context.peer_id, *self._links.get_peer_ids()],
             (peer_id for peer_id in placement.iterate_peers(round_number) if has_bit(live_peers, peer_id)),
