@@ -54,5 +54,20 @@ Blocks of 256K values did not help. So a sum runs in one thread, and received ch
 **Not built: adding chunks as they arrive.** It would remove that 0.8 s after the close. But the weights are known only then, a batch that misses the close would have to be subtracted, and the float64 accumulator is a whole model on each of two hubs.
 Summing in float32 would widen the checksum's worst-case tolerance beyond the effect of one missing batch in 300.
 
+## Result
+Real processes on an idle machine with 32 cores, at aba0e529, with the changes of the dissemination and the store. M is the model's size, and the first round counts.
+
+| scenario | runs x rounds | seconds per round | up from 10 Mbit/s | written per peer | CPU per peer | highest peak RSS |
+| --- | --- | --- | --- | --- | --- | --- |
+| `main`, compact | 3 x 3 | 9.3 to 9.8 | 0.075 M | 1.7 M | 2.1 to 2.2 s | 4.4 M |
+| `main-shares`, compact | 1 x 3 | 8.6 to 9.1 | 0.071 M | 1.7 M | 1.7 s | 4.1 M |
+| `main`, compact, 400 MB | 1 x 2 | 50, 54 | 0.073 M | 1.7 M | 12.2 s | 3.2 M |
+| `main`, exact | 1 x 2 | 78, 91 | 1.07 M | 4.6 M | 4.8 s | 5.3 M |
+| `main`, exact, links ten times as fast | 3 x 2 | 12.6 to 17.0 | 1.05 M | 4.7 M | 3.0 to 3.4 s; 3.3 to 4.5 s before the encoding | 5.5 M |
+
+With five peers in the exact precision, a 10 Mbit/s site sent 0.002 M with a frozen backbone, and 0.016 M with adapters of 1.4% of the values.
+
+The exact precision's CPU time has not measurably fallen, since its passes are those of before. The compact one spends about 0.7 s per peer in the kernels above, by their own times.
+
 ## Kept
 The read-back, the spare files, the second norm and the cross-check of a batch stay, for the reasons in [what-can-be-deleted.md](what-can-be-deleted.md). The second norm costs 6 ms, and the read-back of a compact vector reads an eighth of a model.
