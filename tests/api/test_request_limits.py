@@ -39,9 +39,12 @@ def test_longest_valid_metric_names_are_accepted(fleet):
     client = fleet.clients[0]
     metrics = {chr(0x20000 + index) * 64: -1.2345678901234567e-100 for index in range(64)}
     base_round = wait_for_unused_round(client)
-    assert client.submit_update(
+    update_id = client.submit_update(
         create_delta(client, 0.25), base_round=base_round, sample_count=1, metrics=metrics
     )
+
+    included_round = wait_until(lambda: client.get_update_status(update_id).round, "the update is included")
+    assert client.get_round(included_round).metrics == metrics
 
 
 def test_refused_request_releases_its_buffer_without_the_garbage_collector():
