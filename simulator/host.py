@@ -228,7 +228,12 @@ class Host(Machine):
         self._fleet.record_event(self.name, f"has {store.STABLE_PATH} overwritten")
 
     def flip_bit(self, path: str) -> None:
-        self.corrupt_file(path, flip_random_bit(self.disk.files.get_file(path).data, self._rng))
+        data = bytes(self.disk.files.get_file(path).data)
+        padding = store.find_update_padding(data) if path.startswith("updates/") else range(0)
+        flipped = flip_random_bit(data[: padding.start] + data[padding.stop :], self._rng)
+        self.corrupt_file(
+            path, flipped[: padding.start] + data[padding.start : padding.stop] + flipped[padding.start :]
+        )
 
     def corrupt_file(self, path: str, data: bytes) -> None:
         self._mark_damaged()

@@ -8,12 +8,14 @@ from contextlib import suppress
 from functools import lru_cache
 from itertools import pairwise
 
+from hubfleet.aggregation.manifest import Manifest
 from hubfleet.codec.chunks import ChunkCodec
 from hubfleet.model.arithmetic import (
     add_values,  # Bound here, so that no arithmetic fault reaches the checkers.
 )
 from hubfleet.model.header import extract_header
 from hubfleet.model.layout import Layout
+from hubfleet.runtime.buffers import DIGEST_SIZE
 from hubfleet.storage.durable import decode_with_checksum
 from hubfleet.store.deltas import Trailer
 from simulator.filesystem import FileSystem
@@ -49,6 +51,16 @@ def get_record_paths(round_number: int) -> list[str]:
 
 def get_update_path(update_id: str) -> str:
     return f"updates/{update_id}"
+
+
+def find_update_padding(data: bytes) -> range:
+    """Return the offsets between the encoded chunks of an update's file and its manifest, which no peer reads."""
+    for offset in range(0, len(data), 4):
+        if DIGEST_SIZE < (size := int.from_bytes(data[offset : offset + 4], "little")) < len(data) - offset:
+            with suppress(OSError, ValueError):
+                sizes = decode_with_checksum(data[offset + 4 : offset + 4 + size], Manifest).chunk_sizes
+                return range(sum(sizes) if sizes else offset, offset)
+    return range(0)
 
 
 def parse_model_path(path: str) -> tuple[int, str] | None:
