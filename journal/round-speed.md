@@ -2,7 +2,7 @@
 
 ## Problem
 With 1M floats on one 32-core VM, release 0.1.0 took 0.94 s per round at 100 peers and 3.65 s at 500, against targets of about
-0.6 and 2.3 s. Six of 66 rounds were 2.5 to 4.7 s slow, for no known reason. docs/performance.md has the roofline and the final figures.
+0.6 and 2.3 s. Six of 66 rounds were 2.5 to 4.7 s slow, for no known reason.
 
 All figures here are from real processes, with `python -m benchmarks.rounds`. The timelines come from a throwaway wrapper that logged
 when each peer began and ended each step, and sampled `/proc/stat` and the disk's counters. Variants were timed alternately, three times
@@ -53,6 +53,11 @@ importer with a probability of 1 in 12. So for a coordinator in such a site, no 
 the whole fleet waits 2 s for the second rank. This is a calculation that fits the observed rate; no slow round was traced. With the
 tree, the slowest of 30 rounds at 100 peers took 1.16 s. One round at 500 peers still waited 3 s for two late batches, with the machine
 idle. The cause was not found.
+
+## The roofline
+`python -m benchmarks.roofline` at 500 peers gave 76 ms of CPU per peer and round: 25 for 4 MB over TLS, 15 for the durable files, 10 each for small messages and BLAKE3, and 16 for the rest.
+That is 2.4 ms per peer on 32 cores, while the same files take the disk 4.2 ms, so the disk is the limit. The roofline assumes that both overlap, but the model cannot be written before every update is summed.
+Commit `bfda761` took 0.68, 3.82 and 9.28 s at 100, 500 and 1,000 peers, the last 1.8 times the roofline. Flower 1.42 took 1.15 and 9.23 s at 100 and 500.
 
 ## The limit at 1,000 peers
 The virtual disk takes about 3 GB/s for a few GB, and then 0.5 to 0.8 GB/s. A round of 1,000 peers writes 12 GB. In the timelines, the

@@ -32,7 +32,7 @@ gigabytes. Moving the runs to idle cores changed nothing.
 | 576 peers in all 300 sites, 20 hubs, the same | 50 s | every site link and the hubs' load | the size of the overlay and the sites |
 | delivering each flooded pulse once per peer | not built | | the production code's handling of duplicates |
 
-No single option is enough, so the docs report the first, second and fourth side by side. The fourth showed the worst
+No single option is enough, so the first, second and fourth were all run. The fourth showed the worst
 defect within minutes, because it came from the number of sites and not of peers.
 
 ## Defects found
@@ -59,3 +59,13 @@ proposal, the fleet had 4 of 10 chunks. A peer that is not well connected now wa
 - A returning site's high attempt number makes the whole fleet repeat the open round's election. The coordinator stays.
 - The record (103 KB) is written to the state file with each promise and vote: 0.12 GB a day, against 76 GB of vectors.
 - Pulses are 40% of all messages, and 8 of 9 arrive at a peer that already has them.
+
+## Results with the data path of release 0.2.4
+
+No continuous day fitted, so 72 independent segments of 3 to 6 rounds, with a 10 s heartbeat and pieces 8 times larger, made up 298 rounds in 38 CPU-hours. They had 13 of F1 to F3, 421 small outages
+and no violation; 10 segments ran until their audit. A segment needs 4 to 7 GB of memory at 4,000 peers, and 17 GB at 10,000. The p99 update latency was 342 s, and a site's link carried 1,382 GB a month.
+
+`--dense-outages` interrupts the downloads of the 30 Mbit/s sites, which need 21.3 s for a model, again and again. The longest of 20,618 catch-ups took 43 s. With a 10 s heartbeat the longest of 1,544 took 55 s,
+since a dead link then takes 32 s to notice. That is why `init` warns of such a heartbeat.
+
+In two runs of 4,000 peers, 12 single peers and 8 sites could each reach only one member. They found it in 1 to 18.5 s, and held the latest round after 8 to 51.5 s. A scan takes 4.2 s more for each 1,000 members beyond 4,000.
