@@ -85,6 +85,8 @@ def test_absurd_update_is_clipped_by_the_successor_of_a_lost_coordinator():
         coordinator = simulation.find_hosts_with_role("coordinator")[0]
         faulty = next(host for host in simulation.hosts if host.site != coordinator.site)
         simulation.workload.faulty_host = faulty
+        late_host = simulation.list_other_hosts([coordinator, faulty])[-1]
+        simulation.workload.submit_delays[late_host] = 45.0  # Keeps round 2 open.
         simulation.run_for(45.0)
         assert simulation.history.latest_round == 1
         coordinator.kill()
