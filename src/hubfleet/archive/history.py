@@ -421,6 +421,7 @@ class History:
     async def _serve_confirmation(self, sender: int, request: ConfirmRound, payload: Buffer) -> Reply:
         self.check_branch(request.branch)
         self._store.check_responsive()
+        await self._store.retry_unreadable_files(request.branch.round)
         return await self.verify_round(request.branch.round) is not None, b""
 
     async def _serve_verification(self, sender: int, request: VerifyRound, payload: Buffer) -> Reply:

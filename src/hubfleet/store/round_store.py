@@ -294,6 +294,12 @@ class RoundStore:
         keys = [key for key, damage in self._damaged_files.items() if damage.retry_time <= get_time()]
         return sorted(keys, key=lambda key: -key[0])
 
+    async def retry_unreadable_files(self, round_number: int) -> None:
+        """Call reindex_file now for the files of a round whose reads have failed with EIO."""
+        for key, damage in list(self._damaged_files.items()):
+            if key[0] == round_number and damage.is_device_error:
+                await self.reindex_file(*key)
+
     async def reindex_file(self, round_number: int, sha256: bytes | None) -> None:
         """Index a damaged model, or without sha256 a record, if it is intact now. Its round stays a suspect."""
         if (damage := self._damaged_files.get(key := (round_number, sha256))) is None:
