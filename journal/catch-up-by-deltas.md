@@ -18,12 +18,13 @@ disk, or at one that the site has whole. The cheapest path wins unless the whole
 | case | before | after |
 | --- | --- | --- |
 | `compact/F3-two-sites-lose-power`, seconds to catch up (simulated) | 26.3 (one seed) | 7.9 to 8.8 (three seeds) |
-| 30% of the main benchmark's peers miss 3 rounds (real processes, 80 MB, one run on an overloaded machine) | Not run; the whole model is 1 M | 13.4 s, and 0.31 M for each site |
+| 30% of the main benchmark's peers, in sites with 100 Mbit/s downlinks, miss 3 rounds (real processes, 80 MB, an idle 32-core VM) | 9.5 s, and 1.05 M for each site (one run) | 4.6 to 5.9 s, and 0.31 to 0.43 M (three runs) |
+| Written for each peer and round in those runs, which also differ by other changes | 2.46 M | 1.98 to 2.06 M |
 
 `tests/simulation/test_checkpoints.py` requires the smaller of the two sizes, within 5%, after 1, 3, 12 and 100 missed rounds.
 
 The ordinary spread was left alone. In the simulator, on the main benchmark's links, the 30 Mbit/s sites have the whole delta 2.4 to 2.6 s after the last
-shard, against 2.2 s for its bytes, and the commit takes 1.1 to 1.5 s (three rounds, without CPU time).
+shard, against 2.2 s for its bytes, and the commit takes 1.1 to 1.5 s (three rounds, without CPU time). The real runs above had the model on every running peer's disk after 2.4 to 2.8 s, and the commit after 0.9 to 1.3 s.
 
 ## What failed
 
