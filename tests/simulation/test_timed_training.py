@@ -10,6 +10,7 @@ from simulator import Simulation, Site
 from simulator.large_fleet import scale_flow_control
 from simulator.runner import FIRST_TIMED_TRAINING_SEED, run_seed
 from tests.simulation.fleets import create_config, run_to_round, wait_for_updates
+from tests.simulation.test_bootstrap import run_until_durable
 from tests.simulation.test_membership import submit_change
 
 SETTINGS = Settings(round_period=100.0, collect_timeout=60.0)
@@ -54,6 +55,22 @@ def test_updates_arrive_as_the_round_opens_and_the_period_stays():
             assert_prompt_round(simulation, number, simulation.hosts, 3.0)
         reports = simulation.history.reports
         assert reports[4].time - reports[2].time == pytest.approx(2 * SETTINGS.round_period, abs=2.0)
+
+
+def test_wait_for_the_start_of_the_fleet_is_not_measured_as_training_time():
+    with Simulation(create_config(SMALL_SITES, settings=SETTINGS, has_timed_training=True)) as simulation:
+        simulation.workload.fixed_training_times = dict.fromkeys(simulation.hosts, 5.0)
+        simulation.start_all()
+        run_until_durable(simulation, lambda state: not state.is_unused, len(simulation.hosts))
+        for host in simulation.hosts[2:]:
+            host.lose_power()
+        simulation.run_until(lambda: simulation.history.submissions, 60, "the first submission")
+        simulation.run_for(6.0)
+        assert not all(host.peer.components.catch_up.has_joined for host in simulation.hosts[:2])
+        for host in simulation.hosts[2:]:
+            host.start()
+        for number in (3, 4):
+            assert_prompt_round(simulation, number, simulation.hosts, 3.0)
 
 
 def test_slow_site_starts_one_upload_earlier():

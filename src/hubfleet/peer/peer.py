@@ -428,8 +428,10 @@ class Peer:
         Raises InvalidUpdateError, ConflictError or UnavailableError, or PrunedError if the records that would
         show whether the update was included are gone.
         """
-        submit_time = get_time()
+        submit_time, catch_up = get_time(), self.components.catch_up
         self._check_ownership(base_round)
+        if not (catch_up.has_read_quorum and catch_up.has_joined):  # That wait is no training time.
+            self.schedule.record_acknowledgement(base_round, submit_time)
         await self._wait_for_ledger()
         self._check_ownership(base_round)
         context = self._context
@@ -437,7 +439,7 @@ class Peer:
             raise UnavailableError(f"this peer is suspended: {reason}")
         if reason := context.messenger.admission.denial_reason:
             raise UnavailableError(f"this peer is locked out: {reason}")
-        if not self.components.catch_up.has_joined:
+        if not catch_up.has_joined:
             raise UnavailableError("this peer has not joined the fleet yet")
         if context.is_stopped_by_fork:
             raise UnavailableError(
