@@ -73,9 +73,10 @@ class ControlFaults:
         return self._context.rng.choice((ALL_SITES, self._context.rng.choice(self._context.fleet.hosts).site))
 
     def _resume_when_due(self) -> None:
-        """Repeat the command until it commits, also after the faults have ended."""
+        """Repeat the command until it commits. The heal ends a pause like any other fault."""
         context, fleet = self._context, self._context.fleet
-        if fleet.membership.versions[-1].is_paused and fleet.now > self._resume_time:
+        is_due = fleet.now > self._resume_time or not self._operator.is_waiting
+        if is_due and fleet.membership.versions[-1].is_paused:
             self._submit_now(is_paused=False)
         fleet.scheduler.call_later(RESUME_HEARTBEATS * context.heartbeat, self._resume_when_due)
 

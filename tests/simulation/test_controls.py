@@ -11,6 +11,9 @@ from hubfleet.ledger.roster import ALL_SITES, Precision, Settings
 from hubfleet.peer.peer import Peer
 from simulator import FleetConfig, Simulation, store
 from simulator.config import Site, create_sites
+from simulator.faults.context import FaultContext
+from simulator.faults.controls import ControlFaults
+from simulator.faults.retention import RetentionFaults
 from simulator.large_fleet import scale_flow_control
 from simulator.runner import FIRST_CONTROL_FAULT_SEED, run_seed
 from simulator.traffic import record_transfers
@@ -227,3 +230,18 @@ def test_random_controls_beside_other_faults(seed):
     result = run_seed(seed, (5, 12), fault_names=fault_names)
     assert result.violation is None, result.violation_traceback
     assert not set(result.faults).isdisjoint(FAULT_NAMES)
+
+
+def test_heal_ends_a_random_pause_of_any_duration():
+    with Simulation(FleetConfig(create_sites(3, 2))) as simulation:
+        run_to_round(simulation, 2)
+        context, operator = FaultContext(simulation), simulation.operator
+        context.draw_duration = lambda: 1e6
+        faults = ControlFaults(context, operator, RetentionFaults(context, operator))
+        next(faults.pause_fleet(context), None)
+        context.is_active = False
+        simulation.run_until(lambda: simulation.membership.versions[-1].is_paused, 300, "the pause")
+
+        simulation.finish()
+
+        assert not simulation.membership.versions[-1].is_paused
