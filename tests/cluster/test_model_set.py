@@ -67,7 +67,7 @@ def test_invalid_commands_change_nothing(create_workload, tmp_path):
 def test_file_brings_its_statistics_and_ties_and_a_rollback_restores_the_earlier_ones(
     create_workload, tmp_path
 ):
-    workload = create_workload()
+    workload = create_workload(collect_timeout=500.0)  # An empty round would make the update stale.
     fleet, name = workload.fleet, workload.fleet.names[0]
     client, ones = fleet.clients[name], np.ones(50_000, np.float32)
     old_round = workload.run_rounds(2)
@@ -89,6 +89,8 @@ def test_file_brings_its_statistics_and_ties_and_a_rollback_restores_the_earlier
     with pytest.raises(InvalidUpdateError, match="tied"):
         client.submit_update(tensors | {"output": 2 * ones}, base_round=new_round, sample_count=1)
     update_id = client.submit_update(tensors, base_round=new_round, sample_count=1)
+    for other in fleet.names[1:]:
+        fleet.clients[other].skip_round(new_round)
     workload.wait_for_round(
         trained_round := wait_until(lambda: client.get_update_status(update_id).round, "a commit"), name
     )

@@ -127,13 +127,19 @@ def plant_unreported_rounding(monkeypatch):
     monkeypatch.setattr(quantization, "round_values", lambda *arguments: 0 * round_values(*arguments))
 
 
-def plant_update_factor(monkeypatch, factor, part):
+def plant_update_factor(monkeypatch, factor, part, min_sample_count=1):
     """The fleet sums factor times a part of one update, which its record lists as usual."""
-    create_delta = workload_module.create_delta
+    create_delta, planted = workload_module.create_delta, []
 
     def create_scaled_delta(config, submission):
         vector = create_delta(config, submission)
-        if (submission.peer, submission.base_round) == ("p0", 3):
+        if (
+            submission.peer == "p0"
+            and submission.base_round >= 3
+            and submission.sample_count >= min_sample_count
+        ):
+            planted.append(submission)
+        if submission in planted[:1]:
             vector[part] *= factor
         return vector
 
@@ -149,7 +155,8 @@ def plant_doubled_update(monkeypatch):
 
 
 def plant_dropped_rounded_tensor(monkeypatch):
-    plant_update_factor(monkeypatch, 0, slice(CONFIG.coordinate_count, None))
+    """The rounding error hides this tensor of an update with a few percent of its round's samples."""
+    plant_update_factor(monkeypatch, 0, slice(CONFIG.coordinate_count, None), min_sample_count=200)
 
 
 def test_every_round_with_updates_is_rounded():
