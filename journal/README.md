@@ -427,6 +427,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Baseline](baseline.md)
 - [Contradictions between the documents](document-contradictions.md)
 - [Independent promise check](promise-check.md)
+- [The promise check of the controls and the compact precision](check-of-the-controls.md)
 - [Independent test of declared kinds and the bound on updates](independent-test-of-declared-kinds.md)
 - [Independent test of founding, `start` and moves](independent-test-of-founding.md)
 - [Independent test of slow uploads, repairs, read errors and `--acknowledgement`](independent-test-of-copies-and-disks.md)

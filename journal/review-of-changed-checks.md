@@ -185,3 +185,27 @@ A model that wrote none of these changes read them. The spec searches and the si
 | `keys.pml` (9e2b926, f5095a9) | Stricter: any number of power losses and wipes, larger windows, and a failing mutation for each new rule. Power losses have one round fewer, and two deletions in a window of 1 are no longer searched |
 | `test_mistaken_recovery_of_a_cut_off_minority…` (4852012) | As strict. Only a precondition left the three old cases, and three new ones require it. No simulated case now guarantees a held update in a majority that commits until its suspension |
 | A local copy under `--acknowledgement remote` (10119ed, d28e24a) | Sound. `has_second_copy` never counts it, so it gives no 202. On real processes a cut-off site answered only 503, and a site that is a quorum trained on |
+
+## Changes from 5f84146 to REVIEWED
+
+A model that wrote none of these changes read them. Those that only follow a name or a signature are not listed.
+
+| change | verdict |
+| --- | --- |
+| The simulator's stable-path checker skips pinned rounds, and the checker of the controls takes over | **Weakened, and restored.** After a pin, any earlier round passed, which [hid a bug](check-of-the-controls.md). It must now be at or after the pin's end |
+| `testbed/verification.py` takes the error bound from the record | **Weakened, and restored.** It had allowed a third of the change, and then any bound. An ordinary round's is now at most the documented half |
+| The drain marker's lease (61a6bde3) | Sound, and only more cautious. **It had no reliable test:** with the fix undone, the 13 related tests that ran passed. A new one fails without it |
+| P2: a chain of deltas counts as a copy, and expired rounds lose their models | As strict as the design allows. New: the chain's length, no removal under a vote, and 5 copies of an expired round's record. A destroyed file excuses a host's derived copies for 16 rounds, also if it was not in their chain |
+| P3, the removal checker and `audit`: replacements, pauses and momentum | Hold. A replaced model must equal the operator's bytes, and the new absolute tolerance is 2^-56. `audit` trusts `is_replaced`, which the ledger ties to a signed hash |
+| `_has_plausible_norm` | Holds. It follows the documented threshold, and needs at most 2 peers at or above the upper median count, so at most 4 with a count. The wider tolerance of norms applies only with a dense tensor |
+| `keys.pml`, `test_key_closing.py` | Stricter: no reserve, and any number of deletions, also with power losses. The three deleted mutations were of deleted rules, and `STATE_OMITS_KEYS` fails for the new one |
+| A trainer's last unsettled update may outlast the promise check | Holds. Only the update before a fit that follows the end of the load is excused, and a test has both sides |
+| The promise check's `copies`, and the testbed's, take deltas by their names | Weaker by necessity, since the check has no decoder, and listed in its README. The simulator's checker reads the chain |
+| Scenarios that wait for the close use the coordinator's phase | As strict. The fault still follows a hub's first payload after the close, and the limits are the same |
+| `one-model-each-way` has 19 peers, and `hung-disk-of-second-holder` no longer requires an open round | Both follow documented behaviour, the flush from 20 peers on and the earlier commit. Their limits are the same |
+| `test_peer_that_a_firewall_keeps_from_the_coordinator…` | Stricter: ten suspicions instead of one |
+| Deleted: 8-bit batches, the uplink probe, and the intake rates | Their mechanisms are gone. Wrong coding, a change of the encoding under a pending update and the reports of a slow hub have new tests. The case of a wrong header went with the copy of the header |
+| The test of tied tensors in the compact precision declares its tie | A weaker promise than that of 8-bit batches, which kept undeclared copies equal. The manual's table is corrected |
+| `compact/coordinator-uplink-1.5-mbit-in-mid-spread` is expected to fail | A new scenario, and in the known issues |
+| `recover_mistake` records its first command (5f84146) | Holds. That allows suspensions from then on, so a new observation requires none before the contact |
+| `test_upload_finishes_although_its_queue_outlasts…` at 128 kbit/s (65a9e56) | Holds. It never ran at 100 kbit/s, which is below the supported rate. The queue's 3 s still exceed the request timeout of 2.5 s, and it now requires every update |

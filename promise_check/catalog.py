@@ -76,6 +76,10 @@ SCENARIOS = {
         trainers.run_failing_trainers,
         create_settings(has_trainers=True, collect_timeout=8),
     ),
+    "timed_training": (
+        trainers.run_timed_training,
+        Settings((3, 3, 2, *[1] * 13), round_period=5, collect_timeout=8, has_trainers=True),
+    ),
     "slow_fsync": (disks.run_slow_fsync, create_settings((3, 2, 2))),
     "low_disks": (disks.run_low_disks, create_settings(has_own_disks=True)),
     "precision_switches": (precision.run_precision_switches, create_settings((5, 2, 2), has_trainers=True)),

@@ -1,4 +1,4 @@
-"""Each failure of a trainer that docs/training.md lists."""
+"""Each failure of a trainer that docs/training.md lists, and the timing of the training."""
 
 import asyncio
 
@@ -9,7 +9,7 @@ from promise_check.clients import wait_until
 from promise_check.feature_scenarios.monitoring import observe_health
 from promise_check.features import RESTART_FAILURES
 from promise_check.fleet import Fleet, require_condition
-from promise_check.scenarios import hold_and_heal
+from promise_check.scenarios import OUTAGES, hold_and_heal, overlap_outages
 
 TRAINER_TABLE = "[trainer]\nfit_timeout = 4\nmemory_limit_mb = 300"
 
@@ -84,3 +84,15 @@ async def run_failing_trainers(fleet: Fleet) -> None:
     )
     set_failures(fleet, {})
     await hold_and_heal(fleet, 0)
+
+
+async def run_timed_training(fleet: Fleet) -> None:
+    """One client is always a round late, so the rounds flush. With 16 hubs, the coordinator holds no shard."""
+    fleet.clients.lateness[fleet.members[1]] = 1
+    for hub_count in (3, 16):
+        await fleet.run_command("members", "update", f"--hub-count={hub_count}")
+        for apply_outage in OUTAGES:
+            hub = (await faults.find_role(fleet, "hub", 1, excluded_role="coordinator"))["peer"]
+            await apply_outage(fleet, [hub])
+            await hold_and_heal(fleet, 0)
+        await overlap_outages(fleet, is_brief=False)

@@ -1,0 +1,38 @@
+# The promise check of the controls and the compact precision
+
+Pins, `model set`, config, the pause, retention, momentum, deltas on disk, timed training and the fast failure detector were added side by side.
+Each had its own tests, and no run on real processes combined them. A model that wrote none of them listed their promises from the manual, and added
+these to the [promise check](../promise_check/README.md): `controls`, `controls_compact`, `controls_recovery`, `controls_upgrade` and `timed_training`.
+The first four draw 11 commands in seeded order, and run two or three during each fault.
+
+## Bugs
+
+Each showed on real processes in at least two runs, and has a test that fails without its fix. None lost or doubled an update, lost a round, or forked.
+
+| trigger | effect | cause and fix |
+| --- | --- | --- |
+| A site misses a rollback and `model unpin` | It served the round that the pin had withheld, until it had caught up. That was 1 s here, and is a whole download on a yard's link | The ledger arrives before the model, and the publisher combined the new pins with the old round. It now waits for a round at or after the last change of its site's pin. The simulator's checker had no lower bound for an unpinned round, and has one now |
+| A peer that has missed `model set --file` gets an update for the new model | 422, so the client discarded a valid update | The API decoded it with the old tensors. Such an error is now 503 until the peer knows the base round, and while it is suspended |
+| A wiped or restored box restarts for the new tensors | A storage error for 3 s, during which `hubfleet recover` refused | The start removed `*.tmp` while it wrote the new ledger's record. It waited for the first write of the state file, but a fenced store's first write omits the records. The cleanup now takes the records' lock |
+
+The search for the same mistakes: the other readers that combine a newer ledger with an older round are the config, which looks its value up by round, and the
+pause, whose end lets a trainer start on the last paused round. That has the same model, and only makes the update one round stale. The cleanups of `updates/` run before
+anything writes there.
+
+## Results
+
+RESULTS
+
+## Observations that break no promise
+
+- The empty rounds of a pause count towards `--keep-rounds`. A long pause thus deletes the rounds that an operator would go back to. The manual now says so.
+- A paused round waits for pending updates as if they were on their way: 12 to 15 s at a collect timeout of 2 s. The limit of promise P5 still applies.
+- `model pin` took 16 s while a site was off, probably in its search for holders. With `--keep-rounds 10` its round expired meanwhile, and the command refused it.
+- Equal tensors that no tie declares are rounded apart in the compact precision, which `batch_bits` 8 did not do. The manual's table said that they stay equal.
+
+## Wrong guesses of the check
+
+- No record lists an update that `model_replaced` rejects, so a client counted six as unsettled and stopped. That looked like a site without progress for 120 s.
+- A peer knows of a replacement or of `resume` before any status shows its round.
+
+Not covered: signing keys, a recovery that abandons a pin, models of more than 2 MB, and slow links together with the controls.
