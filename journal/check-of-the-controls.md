@@ -21,7 +21,18 @@ anything writes there.
 
 ## Results
 
-RESULTS
+Real processes, on 32 cores with a load average of 70 to 130. After the fixes, these runs passed every check.
+
+| scenario | seeds | rounds | longest gap, s | longest inclusion, s |
+| --- | --- | --- | --- | --- |
+| `controls` | 4, 7 | 104, 105 | 18.5 | 23.0 |
+| `controls_compact` | 7 | 90 | 19.2 | 24.1 |
+| `controls_recovery` | 3, 7 | 73, 44 | 19.9 | 23.4 |
+| `controls_upgrade`, from 0.3.0 | 4, 7 | 58, 59 | 18.8 | 22.8 |
+| `timed_training`, compact | 6 | 54 | 15.3 | 15.3 |
+| `f1_f2_f3`, `fleet_restart`, `prune` and `recover_mistake`, compact | 8 | 241 | 19.4 | 26.2 |
+
+Five other runs after the fixes ended early or failed through mistakes of the new scenarios, or because their trainer's file was changed during the run.
 
 ## Observations that break no promise
 

@@ -186,7 +186,7 @@ A model that wrote none of these changes read them. The spec searches and the si
 | `test_mistaken_recovery_of_a_cut_off_minority…` (4852012) | As strict. Only a precondition left the three old cases, and three new ones require it. No simulated case now guarantees a held update in a majority that commits until its suspension |
 | A local copy under `--acknowledgement remote` (10119ed, d28e24a) | Sound. `has_second_copy` never counts it, so it gives no 202. On real processes a cut-off site answered only 503, and a site that is a quorum trained on |
 
-## Changes from 5f84146 to REVIEWED
+## Changes from 5f84146 to 74dede5a
 
 A model that wrote none of these changes read them. Those that only follow a name or a signature are not listed.
 
@@ -207,5 +207,11 @@ A model that wrote none of these changes read them. Those that only follow a nam
 | Deleted: 8-bit batches, the uplink probe, and the intake rates | Their mechanisms are gone. Wrong coding, a change of the encoding under a pending update and the reports of a slow hub have new tests. The case of a wrong header went with the copy of the header |
 | The test of tied tensors in the compact precision declares its tie | A weaker promise than that of 8-bit batches, which kept undeclared copies equal. The manual's table is corrected |
 | `compact/coordinator-uplink-1.5-mbit-in-mid-spread` is expected to fail | A new scenario, and in the known issues |
+| `test_upload_resumes_after_each_outage` trains for 0.5 s instead of 3 s (86ae75a9) | **The new workload hid a regression, and the old one is back as an expected failure.** With it the site had not contributed after 24 periods of 70 s, where the test allows 12. Its relay sends one update early. A plan then excludes that relay as a slow hub, so the other box uploads the same update over the same uplink, and the next round's update shares it too. Every upload makes progress. Without the reaction to the exclusion, the first update is uploaded after 8 periods instead of 12, and the test still fails |
+| `test_power_cut_at_any_write…` had one seed instead of three (57e15504) | **Restored.** The other two pass |
+| The marked seeds in `test_scenario_seeds.py` | Three marks and one scenario's are gone, and two are new. Their causes were not measured again |
+| The simulator's `flip_bit` spares the padding of an encoded update | Stricter, since every flip now damages the update. The promise check and the testbed can still hit that padding, which makes the fault milder and no check weaker than for a destroyed copy. `damage_disk` also always damages the state file |
+| The stable path skips rounds for up to 30 s (7328f31a) | Documented, and no pin waits for it. The promise check still requires each round within 10 s, which a write of over 0.5 s would now miss |
+| `test_absurd_update_is_clipped_by_the_successor…`, `test_longest_valid_metric_names…`, `test_liveness.py` | The first only keeps its round open for the same fault. The others check more than before |
 | `recover_mistake` records its first command (5f84146) | Holds. That allows suspensions from then on, so a new observation requires none before the contact |
 | `test_upload_finishes_although_its_queue_outlasts…` at 128 kbit/s (65a9e56) | Holds. It never ran at 100 kbit/s, which is below the supported rate. The queue's 3 s still exceed the request timeout of 2.5 s, and it now requires every update |

@@ -78,8 +78,9 @@ def test_peers_write_checkpoints_in_turn_and_the_archive_has_whole_models():
         simulation.finish()
 
 
-def test_power_cut_at_any_write_loses_no_reported_round():
-    with Simulation(CONFIG) as simulation:
+@pytest.mark.parametrize("seed", range(3))
+def test_power_cut_at_any_write_loses_no_reported_round(seed):
+    with Simulation(CONFIG, seed) as simulation:
         simulation.start_all()
         simulation.wait_for_round(1, simulation.hosts)
         cut_counts = set()

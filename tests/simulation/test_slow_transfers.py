@@ -93,7 +93,16 @@ def test_upload_resumes_after_each_outage(site_size, outage_seconds):
 
     A relay sends its batch 3 s into a round to meet the collect timeout, so a later update needs a second upload.
     """
-    with run_fleet((site_size, 3, 3), 10e6, chunk_count=64, training_time=0.5) as simulation:
+    run_upload_with_outages(site_size, outage_seconds, training_time=0.5)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="listed in docs/known-issues.md")
+def test_site_whose_uplink_collapses_needs_only_one_upload():
+    run_upload_with_outages(2, 12.0, training_time=3.0)
+
+
+def run_upload_with_outages(site_size, outage_seconds, training_time):
+    with run_fleet((site_size, 3, 3), 10e6, chunk_count=64, training_time=training_time) as simulation:
         site = simulation.hosts[:site_size]
         get_ports(simulation, site[0]).uplink.set_rate(0.2)
         for _ in range(12):
