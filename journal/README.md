@@ -154,6 +154,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A transient read error removed intact rounds for good](transient-read-errors.md)
 - [A verification read the page cache](verification-read-page-cache.md)
 - [A voted model that stayed unreadable stalled a bare quorum](unreadable-voted-model.md)
+- [The origin of a quorum read that cannot catch up](quorum-read-origin-that-lags.md)
 - [Disk: durable writes with many peers on one file system](disk.md)
 - [One hung read blocked the deletion of rounds](hung-read-blocked-cleanup.md)
 - [One unreadable file ended a peer's voting](unreadable-file-stops-peer.md)

@@ -112,6 +112,33 @@ def test_recovery_keeps_the_pruned_rounds_of_a_survivor_of_another_branch(end_ol
         assert read_files(stale, UNPROVEN_DIRECTORY) == files
 
 
+def test_majority_commits_although_the_origin_of_its_quorum_read_cannot_catch_up(
+    end_old_release,  # noqa: F811
+    monkeypatch,
+):
+    with open_simulation(2, 1, 2) as simulation:
+        (returning, _), majority = create_fork(simulation, (0, 10))
+        stored_round = returning.ledger.round
+        end_old_release()
+        run_rounds(simulation, majority, 2)
+        stop_hosts(majority)
+        remove_records(majority, range(stored_round + 2))
+        returning.start()
+        simulation.run_until(lambda: returning.is_running, 10, "the start")
+        rng = returning.peer.components.context.rng
+        draw_bits = rng.getrandbits  # The read with the highest id preempts the others.
+        monkeypatch.setattr(
+            rng, "getrandbits", lambda n: 2**63 - 1 - draw_bits(20) if n == 63 else draw_bits(n)
+        )
+        for host in majority:
+            simulation.run_for(5.0)
+            host.start()
+
+        run_rounds(simulation, majority, 2)
+
+        assert returning.ledger.round == stored_round
+
+
 def test_peer_waits_while_its_round_is_retained_and_no_record_proves_it(end_old_release):  # noqa: F811
     """Its files may be the last copies of retained rounds. A prune releases it."""
     with open_simulation(2, 1, 2) as simulation:

@@ -39,6 +39,8 @@ from hubfleet.transport.channel import Channel
 
 RESPONSE_DELAY = 0.01
 MAX_KNOWN_READ_COUNT = 1024
+HANDOVER_HEARTBEATS = 2.5
+"""How long an origin that has abandoned its read starts no other. By then another waiting peer has started one."""
 
 
 @dataclass
@@ -141,11 +143,18 @@ class QuorumRead:
         registry = self._get_answer(Registry()).known.remove_unstarted_claim_ids()
         self._generation = Generation(1, frozenset(self._list_waiting_nonces()), registry)
         self._next_nonces = set()
-        sequence, result = 0, None
+        sequence, result, progress_time, ledger = 0, None, get_time(), context.ledger
         # A read of a stopped branch never ends. It would cross each new link and preempt the other branch's read.
         while self._own_id == read_id and not context.is_stopped:
             sequence += 1
             generation = self._generation
+            if context.ledger is not ledger or not generation.is_ahead_of(ledger):
+                progress_time, ledger = get_time(), context.ledger
+            elif get_time() - progress_time > context.settings.failure_timeout and self._has_other_readers():
+                # An origin that cannot catch up would never evaluate the answers for which the others wait.
+                self._own_id = None
+                await asyncio.sleep(HANDOVER_HEARTBEATS * context.heartbeat_interval)
+                return
             live_count = self.live_peers.get_bitmap(get_time()).bit_count()
             request = QuorumReadRequest(
                 read_id, sequence, generation.number, result, live_count, generation.registry
@@ -164,6 +173,9 @@ class QuorumRead:
                 await self.changed.wait(2 * RESPONSE_DELAY)  # Collects the nonces of slower peers.
             result = generation.build_result(context.ledger)
             self._advance_generation(is_served=result is not None)
+
+    def _has_other_readers(self) -> bool:
+        return bool((self._generation.nonces | self._next_nonces).difference(self._list_waiting_nonces()))
 
     def _advance_generation(self, is_served: bool) -> None:
         """Begin a generation for the new nonces and registry entries. Without either, a served quorum read ends."""

@@ -138,9 +138,12 @@ class Generation:
         self._committed_round = max(self._committed_round, response.committed_round)
         self._highest_round = max(self._highest_round, response.highest_round)
 
+    def is_ahead_of(self, ledger: Ledger) -> bool:
+        return ledger.round < self._committed_round
+
     def is_finished(self, ledger: Ledger) -> bool:
         """Return whether there is a result, or a quorum that the next generation can register."""
-        if ledger.round < self._committed_round:
+        if self.is_ahead_of(ledger):
             return False
         if ledger.roster.is_quorum(self._intact) and self.has_new_entries(ledger):
             return True
@@ -150,7 +153,7 @@ class Generation:
 
     def needs_confirmation(self, ledger: Ledger) -> bool:
         """Return whether a quorum has saved the registry, but only a further generation can register its entries."""
-        if ledger.round < self._committed_round or self._get_registered(ledger):
+        if self.is_ahead_of(ledger) or self._get_registered(ledger):
             return False
         return ledger.roster.is_quorum(self._intact & self._get_entries(ledger, self.registry))
 
@@ -159,7 +162,7 @@ class Generation:
         return Generation(self.number + 1, nonces, self.build_next_registry(ledger), self.registry, writers)
 
     def has_new_entries(self, ledger: Ledger) -> bool:
-        if ledger.round < self._committed_round:
+        if self.is_ahead_of(ledger):
             return False
         return not self.registry.includes(self.build_next_registry(ledger), ledger)
 
@@ -175,7 +178,7 @@ class Generation:
         registered = self._get_registered(ledger)
         # A store that was re-imaged during this generation may have passed its entries to an earlier answerer.
         is_unanimous = self._has_all_founders(ledger) and not self._has_new_nonce
-        if ledger.round < self._committed_round or not (registered or is_unanimous):
+        if self.is_ahead_of(ledger) or not (registered or is_unanimous):
             return None
         # The ledger that the answers were counted against is an answer too (see spec/).
         return QuorumReadResult(
