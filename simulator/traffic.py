@@ -2,7 +2,12 @@
 
 from typing import NamedTuple
 
+import msgspec
+
+from hubfleet.aggregation.transfer import WriteBlocks
+from hubfleet.aggregation.vector_files import VectorKind
 from hubfleet.runtime.buffers import Buffer
+from hubfleet.transport.channel import Envelope
 from simulator.fleet import Fleet
 from simulator.host import Host
 
@@ -15,10 +20,20 @@ class Transfer(NamedTuple):
     destination: Host
     size: float
     """In models: the payload's bytes divided by those of the model's weights."""
+    header: bytes
 
     @property
     def is_wan(self) -> bool:
         return self.source.site != self.destination.site
+
+    @property
+    def is_shard(self) -> bool:
+        """Whether the payload is part of a site's upload to a hub."""
+        envelope = msgspec.msgpack.decode(self.header, type=Envelope)
+        return (
+            envelope.type_name == WriteBlocks.__name__
+            and msgspec.msgpack.decode(envelope.body, type=WriteBlocks).kind == VectorKind.SHARD
+        )
 
 
 def record_transfers(fleet: Fleet) -> list[Transfer]:
@@ -29,7 +44,7 @@ def record_transfers(fleet: Fleet) -> list[Transfer]:
         if len(payload):
             size = len(payload) / (4 * fleet.config.value_count)
             transfers.append(
-                Transfer(fleet.now, fleet.all_hosts[source_id], fleet.all_hosts[destination_id], size)
+                Transfer(fleet.now, fleet.all_hosts[source_id], fleet.all_hosts[destination_id], size, header)
             )
 
     fleet.network.taps.append(record_frame)

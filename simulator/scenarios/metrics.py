@@ -337,13 +337,15 @@ class MaxPeerTraffic(Metric):
 
 @expression
 class MaxLanReceiverCount(Metric):
-    """The most peers of its own site to which one of hosts has sent payload since the mark."""
+    """The most peers of its own site to which one of hosts has sent payload since the mark, other than shards."""
 
     hosts: Hosts
 
     def measure(self, context: Context) -> float:
         pairs = {
-            (item.source, item.destination) for item in context.list_transfers("mark") if not item.is_wan
+            (item.source, item.destination)
+            for item in context.list_transfers("mark")
+            if not (item.is_wan or item.is_shard)
         }
         counts = Counter(source for source, _ in pairs)
         return max(counts[host] for host in select_some(context, self.hosts))
