@@ -22,3 +22,12 @@ Members took the absent peers from the latest record. A peer that stopped betwee
 a peer that had been found became a searcher, and could not dial its share. Each share now has two searchers, half of the fleet apart in the order of sites. All 24 took at most 40 s.
 
 **Cost.** Up to 500 bytes in 8 heartbeats for 4,000 peers, and one more dial for each absent peer in that time.
+
+## The search congested a site that had returned
+
+A returned site stays absent from the record until the next commit, so the search continued although the coordinator heard every member. For a simulated site of 32 on 128 kbit/s,
+each search was about 65 handshakes, or 12 s of its link in every 16 s, and a peer became isolated again 74 s after the outage. A change to the timing of uploads exposed this in
+`test_site_on_a_slow_link_catches_up_after_an_outage`.
+
+**Fix.** No peer searches while the heartbeat's `heard_peer_count` is the size of the roster. That run then had 2 searches instead of 5.
+One absent member still keeps the search for the whole site running until the commit, since the heartbeat has no bitmap of the returned peers.

@@ -172,3 +172,20 @@ def test_added_member_looks_for_absent_peers_before_a_liveness_check_has_listed_
         simulation.heal_partition(cut_id)
 
         assert simulation.wait_for_round(simulation.history.latest_round, [absent]) < 35
+
+
+def test_returned_site_is_not_searched_for_once_the_coordinator_hears_every_member():
+    with run_regular_fleet(4, 4, 4, 4) as simulation:
+        site, others = simulation.hosts[:4], simulation.hosts[4:]
+        cut_id = simulation.partition(site, others)
+        round_number = simulation.history.latest_round + 2
+        simulation.wait_for_round(round_number, others)
+
+        def collect_targets():
+            return {target for host in others for target in host.peer.components.links.search.list_targets()}
+
+        assert collect_targets() == {host.id for host in site}
+        simulation.heal_partition(cut_id)
+        simulation.run_until(lambda: not collect_targets(), 30, "the end of the search")
+
+        assert simulation.history.latest_round == round_number

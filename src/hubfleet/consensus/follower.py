@@ -243,6 +243,7 @@ class Follower:
             self._candidate_time = self.heartbeat_time
         if heartbeat.lost_peers is not None:
             self._links.search.lost_peers = decode_bitmap(heartbeat.lost_peers)
+        self._links.search.is_every_member_heard = heartbeat.heard_peer_count == len(roster.members)
         is_new = self.heartbeat_time < self._liveness_check_end_time
         self.heard_peer_count = max(heartbeat.heard_peer_count, self.heard_peer_count if is_new else 0)
         if heartbeat.heard_peer_count >= roster.quorum_size and not heartbeat.has_quorum:

@@ -154,7 +154,7 @@ class Links:
                 self._start_dial(context.rng.random() < 0.25 or not targets[False][0], is_redraw=True)
             if get_time() - search_time > SEARCH_HEARTBEATS * context.heartbeat_interval:
                 search_time = get_time()
-                self._dial_in_turn(self.search.list_absent_peers(), SEARCH_WIDTH)
+                self._dial_in_turn(self.search.list_targets(), SEARCH_WIDTH)
             if context.is_stopped:
                 # A link to the other branch is retired at once, so waking on _changed would dial in a busy loop.
                 await asyncio.sleep(context.heartbeat_interval / 2)

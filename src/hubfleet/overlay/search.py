@@ -14,22 +14,29 @@ class PeerSearch:
     def __init__(self, context: PeerContext) -> None:
         self.lost_peers = 0
         """The latest Heartbeat.lost_peers of the open round."""
+        self.is_every_member_heard = False
+        """Whether the latest Heartbeat.heard_peer_count of the open round is the size of the roster."""
         self._context = context
         self._roster_version = 0
         self._entry_round: int | None = None
         """The round that added or last changed this peer's entry, if the entry is among the recent ones."""
         self._informed = 0
         """Bitmap of the peers that were in a liveness check after _entry_round."""
-        context.ledger_changed.subscribe(self._clear_lost_peers)
+        context.ledger_changed.subscribe(self._clear_liveness)
 
-    def _clear_lost_peers(self) -> None:
-        self.lost_peers = 0
+    def _clear_liveness(self) -> None:
+        self.lost_peers, self.is_every_member_heard = 0, False
 
     @property
     def _live_peers(self) -> int:
         return self._context.ledger.record.live_peers & ~self.lost_peers
 
-    def list_absent_peers(self) -> list[int]:
+    def list_targets(self) -> list[int]:
+        """A returned site stays absent from the record until the next commit, and handshakes can fill its link."""
+        absent = self._list_absent_peers()  # Also updates _informed.
+        return [] if self.is_every_member_heard else absent
+
+    def _list_absent_peers(self) -> list[int]:
         """Return the absent peers to dial, since they may know no address that they can reach.
 
         Each live peer dials the absent peers that follow it in the roster, or else its share of
