@@ -25,14 +25,14 @@ Real processes, on 32 cores with a load average of 70 to 130. After the fixes, t
 
 | scenario | seeds | rounds | longest gap, s | longest inclusion, s |
 | --- | --- | --- | --- | --- |
-| `controls` | 4, 7 | 104, 105 | 18.5 | 23.0 |
-| `controls_compact` | 7 | 90 | 19.2 | 24.1 |
-| `controls_recovery` | 3, 7 | 73, 44 | 19.9 | 23.4 |
+| `controls` | 4, 7, 9 | 104, 105, 92 | 28.7 | 23.0 |
+| `controls_compact` | 7, 9 | 90, 103 | 22.3 | 24.1 |
+| `controls_recovery` | 3, 7, 9 | 73, 44, 64 | 19.9 | 23.4 |
 | `controls_upgrade`, from 0.3.0 | 4, 7 | 58, 59 | 18.8 | 22.8 |
 | `timed_training`, compact | 6 | 54 | 15.3 | 15.3 |
 | `f1_f2_f3`, `fleet_restart`, `prune` and `recover_mistake`, compact | 8 | 241 | 19.4 | 26.2 |
 
-Five other runs after the fixes ended early or failed through mistakes of the new scenarios, or because their trainer's file was changed during the run.
+Six other runs after the fixes ended early or failed through mistakes of the new scenarios, or because their trainer's file was changed during the run.
 
 ## Observations that break no promise
 
@@ -44,6 +44,7 @@ Five other runs after the fixes ended early or failed through mistakes of the ne
 ## Wrong guesses of the check
 
 - No record lists an update that `model_replaced` rejects, so a client counted six as unsettled and stopped. That looked like a site without progress for 120 s.
+- A wiped peer restarts when it learns of other tensors, and `recover` through it then finds no API. The scenario now waits for that restart.
 - A peer knows of a replacement or of `resume` before any status shows its round.
 
 Not covered: signing keys, a recovery that abandons a pin, models of more than 2 MB, and slow links together with the controls.

@@ -186,7 +186,7 @@ A model that wrote none of these changes read them. The spec searches and the si
 | `test_mistaken_recovery_of_a_cut_off_minority…` (4852012) | As strict. Only a precondition left the three old cases, and three new ones require it. No simulated case now guarantees a held update in a majority that commits until its suspension |
 | A local copy under `--acknowledgement remote` (10119ed, d28e24a) | Sound. `has_second_copy` never counts it, so it gives no 202. On real processes a cut-off site answered only 503, and a site that is a quorum trained on |
 
-## Changes from 5f84146 to 74dede5a
+## Changes from 5f84146 to ae56f93f
 
 A model that wrote none of these changes read them. Those that only follow a name or a signature are not listed.
 
@@ -213,5 +213,7 @@ A model that wrote none of these changes read them. Those that only follow a nam
 | The simulator's `flip_bit` spares the padding of an encoded update | Stricter, since every flip now damages the update. The promise check and the testbed can still hit that padding, which makes the fault milder and no check weaker than for a destroyed copy. `damage_disk` also always damages the state file |
 | The stable path skips rounds for up to 30 s (7328f31a) | Documented, and no pin waits for it. The promise check still requires each round within 10 s, which a write of over 0.5 s would now miss |
 | `test_absurd_update_is_clipped_by_the_successor…`, `test_longest_valid_metric_names…`, `test_liveness.py` | The first only keeps its round open for the same fault. The others check more than before |
+| `MaxLanReceiverCount` ignores shards (9ebc78d4) | Holds. Its one scenario forbids backup copies of updates, which still count |
+| An origin that cannot catch up abandons its quorum read (d895b363) | Read, not run in a model. An abandoned read gives no result, as a preempted one does, and the conditions of a result are unchanged |
 | `recover_mistake` records its first command (5f84146) | Holds. That allows suspensions from then on, so a new observation requires none before the contact |
 | `test_upload_finishes_although_its_queue_outlasts…` at 128 kbit/s (65a9e56) | Holds. It never ran at 100 kbit/s, which is below the supported rate. The queue's 3 s still exceed the request timeout of 2.5 s, and it now requires every update |

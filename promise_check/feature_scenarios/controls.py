@@ -254,6 +254,9 @@ async def run_with_recovery(fleet: Fleet, operator: Operator) -> None:
         faults.wipe_disk(fleet, peer)
     fleet.impaired.update(victims)
     await faults.start_fenced_peers(fleet, victims, victims)
+    await asyncio.sleep(
+        10
+    )  # A victim that learns of other shapes restarts, which closes its API for a moment.
     await fleet.observe_value("fenced peers", victims, lambda: fleet.list_reporting_peers("fence_reason"))
     await recover_fleet(fleet, [], released_rounds=operator.list_released_rounds())
 
