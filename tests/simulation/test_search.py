@@ -135,7 +135,8 @@ def test_large_minority_probes_each_member_once_per_site_and_scan(monkeypatch):
         cut_id = simulation.partition(simulation.hosts[:16], simulation.hosts[16:])
         partition = simulation.hosts[0].peer.components.links._partition
         simulation.run_until(lambda: partition.generation == 1, 60, "the second scan")
-        simulation.run_for(1.0)
+        # A peer that was isolated later may continue its first scan for one heartbeat interval.
+        simulation.run_for(simulation.settings.catch_up_heartbeat_interval)
         pairs = []
         for _ in range(4):
             probes.clear()
