@@ -47,6 +47,8 @@ The first three, with the second rule for the step, took the main benchmark from
 
 **Undone: 16 chunks for a small model.** A delta is requested by whole chunks, and a request cannot be withdrawn. With five times the chunk size, other sites' requests to a site whose uplink had fallen to 0.2 Mbit/s took 8 MB instead of 0.7,
 and its own upload stalled for 200 s (simulated). The smallest chunk is now 128 KiB, which gives 1M values 31 chunks.
+That split the compact scenarios' small vector into about 120 chunks instead of 16, and the simulator multiplies each chunk's header by 30. Their uploads grew by 26%, although the chunks of a real
+80 MB model did not change. `compact/sizes-and-round-time`, which measures sizes, now sets 16 chunks itself.
 
 **A wrong guess: threads.** NumPy releases the GIL, but a call on 32K values takes 10 microseconds. Three threads made 15,000 context switches for a hub's shard, and took three times the CPU time and more wall time.
 Blocks of 256K values did not help. So a sum runs in one thread, and received chunks are verified one at a time.

@@ -5,7 +5,6 @@ KNOWN_FAILURES: frozenset[str] = frozenset(
         "capacity/sweep-100-percent",
         "capacity/sweep-100-percent-client-loops",
         "compact/coordinator-uplink-1.5-mbit-in-mid-spread",
-        "compact/sizes-and-round-time",
         "failover/H3-hubs-receive-only-heartbeats",
         "slow-links/slow-site-stated-rate-too-low",
     }

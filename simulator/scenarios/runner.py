@@ -6,7 +6,9 @@ from collections.abc import Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass
 from typing import TextIO
+from unittest import mock
 
+from hubfleet.aggregation import manifest
 from simulator.config import FleetConfig
 from simulator.large_fleet import scale_flow_control, share_immutable_values
 from simulator.scenarios.context import Context, Measurement
@@ -27,6 +29,8 @@ class Scenario:
     """The seed with which pytest runs it."""
     has_scaled_flow_control: bool = True
     """Whether the peers' windows and request sizes follow config.scaled_model_bytes."""
+    chunk_count: int | None = None
+    """About how many chunks a vector has, if fewer than usual. config.byte_scale also multiplies their headers."""
 
 
 @dataclass(frozen=True)
@@ -50,6 +54,8 @@ def run_scenario(
     with ExitStack() as stack:
         if scenario.config.scaled_model_bytes and scenario.has_scaled_flow_control:
             stack.enter_context(scale_flow_control(scenario.config.byte_scale))
+        if scenario.chunk_count:
+            stack.enter_context(mock.patch.object(manifest, "USUAL_CHUNK_COUNT", scenario.chunk_count))
         stack.enter_context(share_immutable_values())
         simulation = stack.enter_context(Simulation(scenario.config, seed, timeline, has_peer_logs))
         context = Context(simulation)

@@ -63,7 +63,7 @@ SITES = (
     Site(2, 10.0, 30.0),
 )
 SCALE = 0.2
-"""Of the model and of every rate. The vector then has 16 chunks, whose headers add as little as in a real one."""
+"""Of the model and of every rate. With 16 chunks, the vector's headers then add as little as in a real one."""
 SLOW_SITE = ALL[-2:]
 ROUND_SECONDS = 12.0
 """Of 80 MB on these links, without training time."""
@@ -125,6 +125,7 @@ def list_scenarios() -> Iterator[Scenario]:
             Expect(ReplacedHubCount() == 0),
             Finish(),
         ],
+        chunk_count=16,
     )
     yield from _list_failure_scenarios()
     yield from _list_slow_link_scenarios()
