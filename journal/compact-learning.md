@@ -11,3 +11,6 @@
 - The noise floor is `exact` minus plain averaging in one process, which differ by float32 rounding and by any clipping.
 - Coarser steps: all four step ratios of `codec/quantization.py` times 2 and times 4.
 - The round count of the PyTorch tasks is the most that the machine's time allows, and is chosen from the timing of seed 0.
+
+No GPU was available. Before the first run of a PyTorch task with these seeds, the protocol was therefore cut to what a few cores can do:
+one stage of the ResNet, a transformer of width 64, and 48 rounds.
