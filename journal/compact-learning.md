@@ -14,3 +14,39 @@
 
 No GPU was available. Before the first run of a PyTorch task with these seeds, the protocol was therefore cut to what a few cores can do:
 one stage of the ResNet, a transformer of width 64, and 48 rounds.
+
+## Results
+The main figures are in [Learning quality](../docs/learning.md#compact-against-exact). The peers ran 14beb423 for the built-in task, and bb004df9 for the others.
+
+| runs | seeds | `exact` | difference, points | difference of the loss | gain of `exact` in its last 10 rounds |
+| --- | --- | --- | --- | --- | --- |
+| Built-in | 1, 2 | 98.86, 99.07 | 0.00, -0.03 | 0.0000, -0.0001 | 0.00, 0.04 |
+| Built-in, F1 to F3 | 1 | 98.87 | -0.02 | -0.0001 | 0.02 |
+| ResNet | 1, 2, 3 | 65.99, 72.72, 67.61 | +0.12, +0.05, +0.23 | -0.001, -0.002, -0.004 | 1.6, 2.0, 1.1 |
+| ResNet, F1 to F3 | 1, 2, 3 | 65.51, 71.93, 68.24 | +0.21, +0.24, -0.04 | -0.009, -0.002, -0.005 | 1.1, 2.3, 1.7 |
+| ResNet, momentum 0.9 | 1 | 67.88 | +0.35 | -0.003 | 3.0 |
+| ResNet, steps times 2 | 1 | 65.99 | +0.21 | -0.004 | 1.6 |
+| Language | 1 | 28.50 | -0.20 | +0.007 | 1.0 |
+| Language, steps times 2 | 1 | 28.50 | +0.17 | -0.011 | 1.0 |
+
+- Every round of every compact run had rounded tensors, and no update was rejected. The PyTorch runs clipped none, their evaluated models were finite, and the tied
+  tensors of those models were equal. Both precisions included the same 401 of 432 updates in each ResNet run with faults.
+- On the built-in task, every compact round was recomputed and was within the error bounds of its record.
+- `exact` spans 6.7 points over the ResNet's seeds, because a seed selects the sites' class mixes. Only differences with the same seed say anything.
+- **The momentum run is outside 0.3 points,** in favour of `compact`. It is one seed, and the furthest from levelling off.
+- **The PyTorch runs have not levelled off.** They show that `compact` learns as fast as `exact` for 48 rounds, and not that it reaches the same final accuracy.
+- The language model's difference changes sign with coarser steps, so one seed has a noise of at least about 0.2 points.
+
+## Not run, for lack of processor time
+- `exact` on real peers for the built-in task with seed 3, and with faults for seeds 2 and 3. The central server stands in for them.
+- Seeds 2 and 3 of momentum, of the language model and of the doubled steps. With seed 2, the language model ended at 29.39 in `exact`, and its `compact` run was stopped.
+- The noise floor, steps times 4, and a ResNet of more than one stage. `--device cuda` has never run.
+
+## Decision
+**The step ratios stay.** Doubling them showed no cost, but on one seed of two short runs, without momentum or faults, which cannot show a cost of 0.3 points.
+It would save about one bit per weight each way ([the chunk format](chunk-format.md)). Repeat the protocol with three stages and 150 rounds before changing them.
+
+## Choices
+- **The PyTorch faults happen at fixed rounds, in lockstep with the training,** and not through the testbed's fault runner. Both precisions then lack the same updates.
+  The cost is that those runs do not check the promises. The built-in runs do.
+- **The ratios are constants,** so the coarser runs used a copy of the source with each `*_STEP_RATIO` doubled.

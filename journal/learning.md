@@ -9,7 +9,7 @@
   within 0.5 points in either direction, or 1 point with faults.
 - Every run is reported.
 
-The protocol did not change. docs/learning.md has every finished run of those seeds: the runs with faults were
+The protocol did not change. The results below are every finished run of those seeds: the runs with faults were
 repeated once, after the fix described below. The debugging run with seed 0 and faults ended at -0.04 / -0.04 points.
 
 ## Choices
@@ -43,3 +43,68 @@ repeated once, after the fix described below. The debugging run with seed 0 and 
 - **Gossip is closer than I guessed** at round 60 (0.3 to 1.2 points behind), but up to 18 points behind on the way.
 - The fleet kept committing while the testbed read 12,000 update states, which added 34 rounds to check. Trainers now wait
   5 s in each round after the last.
+
+## Results, of release 0.2.4 or earlier
+Accuracy / defect recall, in percent:
+
+| method | runs as | seed 1 | seed 2 | seed 3 |
+| --- | --- | --- | --- | --- |
+| Central server | one process | 97.72 / 97.67 | 98.24 / 98.12 | 98.26 / 98.22 |
+| **hubfleet** | real processes | 97.72 / 97.66 | 98.24 / 98.12 | 98.26 / 98.22 |
+| **hubfleet with F1, F2 and F3** | real processes | 97.72 / 97.69 | 98.24 / 98.14 | 98.29 / 98.24 |
+| The same, other runs (not plotted) | real processes | 97.53 / 97.52 | 98.25 / 98.14 | 98.28 / 98.22 |
+| Gossip averaging | one process | 97.43 / 97.36 | 97.07 / 96.95 | 97.18 / 97.10 |
+| The largest site alone (29 peers) | one process | 80.09 / 94.35 | 80.17 / 93.66 | 84.93 / 95.01 |
+
+- With 1M parameters (`--set fleet.parameter_count=1000000`, seed 1 only), the fleet with faults reached 97.59 / 97.35, and the
+  server 97.59 / 97.32.
+- **During a fault the difference is larger:** up to 1.2 points of accuracy and 1.6 of recall, in either direction, because
+  the absent sites change the defect mix. It shrinks within a few rounds of their return.
+- The dip in round 2 is from one run, in which round 1 had only 128 of 200 updates while the fleet was starting.
+- In gossip averaging, each peer trains its own model and averages it with one random peer per round. Its score is the
+  mean over 10 peers.
+- Defect recall alone can mislead: the site that trains alone has a high recall early, while its accuracy is low.
+
+### A site returns after 250 rounds
+
+```sh
+.venv/bin/python -m benchmarks.learning.staleness site
+```
+
+Real processes. One site is cut off while it trains on round 4, when updates are large. The partition heals 250 rounds
+later, and in every seed the site's 4 updates were included in round 257, at staleness 252. Accuracy / defect recall:
+
+| | seed 1 | seed 2 | seed 3 |
+| --- | --- | --- | --- |
+| Round 256, percent | 99.44 / 99.61 | 99.66 / 99.75 | 99.63 / 99.78 |
+| Round 257, percent | 99.42 / 99.60 | 99.64 / 99.74 | 99.64 / 99.79 |
+| Effect of the stale updates, points | +0.01 / +0.01 | 0.00 / 0.00 | +0.01 / +0.01 |
+| Round 320 minus a central server without the outage, points | 0.00 / +0.01 | +0.03 / +0.02 | +0.01 / +0.01 |
+
+### Staleness and share of stale peers
+
+```sh
+.venv/bin/python -m benchmarks.learning.staleness sweep
+```
+
+One process. Accuracy / defect recall in points, as means over 3 seeds. In *one return*, the stale sites train on round 4
+and are absent until that update is included. In *constant lag*, each of their updates is that late, and they train again
+only once it is included, as a peer does. Its figure is round 60 minus that of a fleet without lag, so from a staleness of
+60 it is the cost of their absence.
+
+| stale peers | staleness | one return: effect | the same at full weight | constant lag |
+| --- | --- | --- | --- | --- |
+| 20% | 1 | +0.01 / +0.07 | +0.50 / +1.00 | +0.01 / +0.03 |
+| 20% | 4 | +0.05 / +0.26 | +0.49 / +1.12 | -0.02 / +0.07 |
+| 20% | 16 | +0.03 / -0.01 | +0.04 / +0.16 | -0.08 / +0.03 |
+| 20% | 64 | 0.00 / -0.01 | -0.03 / -0.04 | -0.07 / +0.04 |
+| 20% | 250 | 0.00 / 0.00 | -0.02 / 0.00 | -0.07 / +0.04 |
+| 40% | 1 | +1.05 / +0.22 | +2.52 / +2.00 | -1.19 / -0.83 |
+| 40% | 4 | +1.54 / +1.32 | +3.76 / +3.63 | -3.90 / -2.42 |
+| 40% | 16 | +0.78 / +0.69 | +2.79 / +2.63 | -6.58 / -3.77 |
+| 40% | 64 | +0.16 / +0.15 | +1.01 / +1.03 | -6.97 / -3.92 |
+| 40% | 250 | -0.01 / -0.02 | +0.32 / +0.33 | -6.97 / -3.92 |
+
+At 20%, another site has the stale site's defect mix. At 40%, the only site where cracks are the most common defect is stale
+too. The worst effect of a return in any seed was -0.94 points of recall, at 40% and staleness 1. If a site with data of its
+own kind is late in every round, raise `collect_timeout` so that its updates are fresh.
