@@ -55,6 +55,7 @@ def join_fleet(fleet, output_directory, name, member_names):
         lambda: all(fleet.clients[item].get_status() for item in (*member_names, name)), "the peers run"
     )
     if len(member_names) < MIN_QUORUM_SIZE:
+        wait_until(fleet.clients[name].get_start_status, f"the store of {name} is open")
         fleet.run_script("hubfleet start", HUBFLEET_PEER_DIRECTORY=str(fleet.get_peer_directory(name)))
     fleet.wait_until_voting(*member_names, name)
 
