@@ -71,5 +71,22 @@ With five peers in the exact precision, a 10 Mbit/s site sent 0.002 M with a fro
 
 The exact precision's CPU time has not measurably fallen, since its passes are those of before. The compact one spends about 0.7 s per peer in the kernels above, by their own times.
 
+## Against release 0.3.0
+`d82807d` and `53fbd0d1` ran the main benchmark alternately on one 32-core VM, each with its own testbed. All runs passed. In the third runs of `53fbd0d1`, the VM's cores waited 289 s for the host's, against 2 to 3 s in the others.
+
+| run | rounds, s | p99, s | up / down, M | written, M | CPU, s | peak RSS: median / largest peer, MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.3.0, 1 | 80.4, 91.3 | 93.5 | 1.069 / 1.071 | 4.38 | 5.07 | 316 / 372 |
+| 0.3.0, 2 | 79.4, 92.5 | 93.6 | 1.099 / 1.075 | 4.64 | 4.62 | 319 / 370 |
+| 0.3.0, 3 | 79.2, 93.9 | 95.9 | 1.069 / 1.072 | 4.48 | 4.54 | 315 / 372 |
+| exact, 1 | 78.3, 91.3 | 93.0 | 1.064 / 1.073 | 4.68 | 4.39 | 372 / 402 |
+| exact, 2 | 78.2, 91.0 | 92.6 | 1.064 / 1.072 | 4.72 | 4.47 | 370 / 403 |
+| exact, 3 | 79.4, 91.5 | 93.8 | 1.068 / 1.072 | 4.38 | 4.88 | 368 / 404 |
+| compact, 1 | 9.5, 9.4, 9.4, 9.4 | 12.7 | 0.082 / 0.105 | 1.60 | 2.01 | 307 / 336 |
+| compact, 2 | 8.9, 8.9, 9.7, 9.5 | 10.4 | 0.074 / 0.105 | 1.59 | 1.96 | 306 / 323 |
+| compact, 3 | 10.5, 13.9, 12.9, 10.5 | 13.9 | 0.075 / 0.106 | 1.53 | 2.50 | 307 / 317 |
+
+The exact precision differs from the release only in memory: the median peer's peak is 54 MiB higher, as it has been [since the symbols](checkpoints.md#memory).
+
 ## Kept
 The read-back, the spare files, the second norm and the cross-check of a batch stay, for the reasons in [what-can-be-deleted.md](what-can-be-deleted.md). The second norm costs 6 ms, and the read-back of a compact vector reads an eighth of a model.
