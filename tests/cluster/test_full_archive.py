@@ -2,6 +2,7 @@
 
 import re
 import subprocess
+import time
 from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
@@ -12,6 +13,7 @@ import pytest
 from hubfleet.api.client.probing_client import ProbingClient
 from hubfleet.cluster.ports import LOOPBACK_HOST, reserve_ports
 from hubfleet.errors import PrunedError
+from hubfleet.fault_table import QUARANTINE_TIMEOUT_FACTOR
 from hubfleet.model.files import encode_weights
 from hubfleet.runtime.buffers import DIGEST_SIZE, compute_digest
 from tests.cluster.admin_commands import parse_lines, run_as_admin, run_through_peer
@@ -68,6 +70,8 @@ def prune_and_resume(workload: Workload) -> None:
     [report] = parse_lines(result)
     workload.wait_for_round(report["round"], *fleet.names)
     workload.wait_until_voting(*fleet.names)
+    # For this long after a lack of space, no round waits for that peer, so its latest update can be deferred.
+    time.sleep(QUARANTINE_TIMEOUT_FACTOR * fleet.settings.failure_timeout)
     last_round = workload.run_rounds(3)
 
     client = fleet.clients[fleet.names[-1]]
