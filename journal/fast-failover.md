@@ -85,3 +85,11 @@ for free: a shard is overdue at three times their median duration, plus two susp
 | Only one or two steps of the backoff outlast a round, since one congested hub had raised it eightfold | With round trips of 0.7 s, a live coordinator was replaced | The whole backoff stays, so such a hub slows the detection for up to 40 rounds. A shard's slack is at most 5 s |
 | A ping's time includes its handshake | With 4,000 real peers, the first ping of each round waited behind 300 handshakes, and the backoff stayed at 3.2 to 5 | A hub's heartbeat responses decide while the dial lasts |
 | The relay's pings restarted with each repeated offer | A miss was forgotten, and detection took 3.2 s | One monitor for as long as the relay holds the vector |
+
+## A neighbour that a plan excludes
+Since 551a09ef, a box leaves its replica in the site as soon as a plan excludes that peer. A plan also excludes a hub for its site's slow link, and the box then copies its update to another site, beside the site's batch.
+At 128 kbit/s, `very-slow-site` missed its 420 s in 2 of 8 runs, where one upload takes about 250 s. It passed 3 of 3 on 5f84146.
+
+Tried, and not merged yet: `ReplicaClient._wait_for_failure` waits only for the pings of a replica in the site, and for an exclusion only if the replica is in another site. Then 10 of 10 runs passed, which is too few to exclude another cause.
+Of the simulation tests, 1,694 passed and one failed: in `test_mistaken_recovery_of_a_cut_off_minority_is_undone_without_loss[6-True-True]`, `recover` refused because a linked peer did not answer. That is not diagnosed.
+The change also moves the draws of the seed in `test_rejection_reason.py`, which then no longer shows its bug.
