@@ -152,6 +152,7 @@ class MemberView(msgspec.Struct, frozen=True):
     peer_id: int
     uplink_mbit: float | None
     downlink_mbit: float | None
+    outbound_only: bool
     is_present: bool | None
     """Whether the peer answered the liveness check of the latest round. None in round 0, which had none."""
 

@@ -28,17 +28,19 @@ from hubfleet.cli.common import (
     UpdateLimitsOption,
     print_json,
     print_table,
+    print_warning,
     select_given_options,
 )
 from hubfleet.cli.disk_forecast import print_round_forecast
 from hubfleet.cli.roster_operation import RosterOperation
+from hubfleet.cli.roster_warnings import iterate_nat_warnings
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Settings
 from hubfleet.provisioning.inventory import read_inventory
-from hubfleet.provisioning.validation import RATE_COLUMNS, InventoryRow
+from hubfleet.provisioning.validation import SITE_COLUMNS, InventoryRow
 
-PRESENCE_LABELS = {True: "yes", False: "no", None: None}
+FLAG_LABELS = {True: "yes", False: "no", None: None}
 
 NameArgument: TypeAlias = Annotated[str | None, typer.Argument(metavar="[NAME]", show_default=False)]
 InventoryOption: TypeAlias = Annotated[
@@ -47,6 +49,9 @@ InventoryOption: TypeAlias = Annotated[
 SiteOption: TypeAlias = Annotated[str | None, typer.Option(metavar="NAME")]
 AddressOption: TypeAlias = Annotated[str | None, typer.Option(metavar="HOST:PORT")]
 RateOption: TypeAlias = Annotated[float | None, typer.Option(metavar="MBIT", help="Of the whole site.")]
+OutboundOnlyOption: TypeAlias = Annotated[
+    bool | None, typer.Option(help="Whether the site accepts no connection from others, as behind NAT.")
+]
 SecondsOption: TypeAlias = Annotated[float | None, typer.Option(metavar="SECONDS")]
 SkipOption: TypeAlias = Annotated[
     bool,
@@ -102,9 +107,10 @@ def list_members(
         for member in members:
             print_json(member)
         return
-    header = "NAME", "SITE", "ADDRESS", "UP_MBIT", "DOWN_MBIT", "PRESENT"
+    header = "NAME", "SITE", "ADDRESS", "UP_MBIT", "DOWN_MBIT", "OUTBOUND_ONLY", "PRESENT"
     rows = [
-        (item.name, item.site, item.address, item.uplink_mbit, item.downlink_mbit, PRESENCE_LABELS[item.is_present])
+        (item.name, item.site, item.address, item.uplink_mbit, item.downlink_mbit,
+         FLAG_LABELS[item.outbound_only], FLAG_LABELS[item.is_present])
         for item in members
     ]  # fmt: skip
     print_table([header, *rows])
@@ -131,6 +137,8 @@ def list_members(
     )
     ledger = Ledger.from_genesis(genesis := client.get_genesis())
     print_round_forecast(ledger.roster, ledger.find_model_format(genesis).create_layout())
+    for warning in iterate_nat_warnings(ledger.roster):
+        print_warning(warning)
 
 
 @group.command("add", short_help="Enrol peers, and write their directories.")
@@ -144,6 +152,7 @@ def add_members(
     listen_address: AddressOption = None,
     uplink_mbit: RateOption = None,
     downlink_mbit: RateOption = None,
+    outbound_only: OutboundOnlyOption = None,
     inventory: InventoryOption = None,
     output_directory: OutputOption = None,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
@@ -199,6 +208,7 @@ def update_members(
     address: AddressOption = None,
     uplink_mbit: RateOption = None,
     downlink_mbit: RateOption = None,
+    outbound_only: OutboundOnlyOption = None,
     inventory: InventoryOption = None,
     round_period: SecondsOption = None,
     collect_timeout: SecondsOption = None,
@@ -219,7 +229,7 @@ def update_members(
     as_json: JsonOption = False,
 ) -> None:
     """Change a peer's site or address, a site's link, or the round settings."""
-    link = select_given_options(locals(), RATE_COLUMNS)
+    link = select_given_options(locals(), SITE_COLUMNS)
     settings = select_given_options(locals(), Settings.__struct_fields__)
     if (address is not None and name is None) or (link and name is None and site is None):
         raise ConfigurationError("--address needs NAME, and a link option needs NAME or --site")

@@ -14,7 +14,7 @@ from hubfleet.cli.common import (
     print_json,
     print_warning,
 )
-from hubfleet.cli.roster_warnings import iterate_warnings
+from hubfleet.cli.roster_warnings import iterate_nat_warnings, iterate_warnings
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.errors import ChangeRefusedError, InvalidSignatureError
 from hubfleet.ledger.ledger import Ledger
@@ -58,12 +58,13 @@ class RosterOperation:
     def commit(self, output_directory: Path | None = None, skips_drain: bool = False) -> None:
         edit = self.edit
         members, settings = edit.build_members(), edit.get_changed_settings()
-        if not (members or settings or edit.removed):
+        sites = edit.find_changed_outbound_only_sites()
+        if not (members or settings or edit.removed or sites is not None):
             self.client.confirm_roster(self.ledger.roster.version)
             self._print_result(None, [], [])
             return
         fields: dict[str, Any] = {"members": members, "removed": tuple(edit.removed), "settings": settings}
-        fields |= self.accepted_loss
+        fields |= {"outbound_only_sites": sites, **self.accepted_loss}
         enrolment = None
         if edit.added:
             output_directory = output_directory or self.admin.default_output_directory
@@ -88,7 +89,14 @@ class RosterOperation:
                 message = f"If the change commits, the new directories are in {enrolment.pending_directory}."
                 print_diagnostic(message)
             raise
-        updated = [member.name for member in members if member.id not in edit.added]
+        old_roster, roster = self.ledger.roster, edit.build_roster()
+        updated = [
+            member.name
+            for member in roster.members
+            if member.id not in edit.added
+            and (member, roster.is_outbound_only(member.id))
+            != (old_roster.by_id[member.id], old_roster.is_outbound_only(member.id))
+        ]
         self._print_result(
             round_number, updated, enrolment.publish_directories(print_warning) if enrolment else []
         )
@@ -103,8 +111,12 @@ class RosterOperation:
         }
         layout = self.ledger.find_model_format(self.admin.read_genesis()).create_layout()
         known_warnings = set(iterate_warnings(roster, layout))
-        for warning in iterate_warnings(edit.build_roster(), layout):
-            if warning not in known_warnings and (edit.added or updated or edit.get_changed_settings()):
+        is_only_removal = not (edit.added or updated or edit.get_changed_settings())
+        new_roster = edit.build_roster()
+        for warning in (
+            iterate_nat_warnings(new_roster) if is_only_removal else iterate_warnings(new_roster, layout)
+        ):
+            if warning not in known_warnings:
                 print_warning(warning)
         if self.as_json:
             paths = list(map(str, directories))

@@ -16,11 +16,25 @@ from hubfleet.provisioning.validation import CATCH_UP_SECONDS
 from hubfleet.transport.address import parse_address
 
 MIN_LINK_MBIT = 0.128  # The smallest window of the flow control takes one second at this rate.
+MIN_DIALABLE_SITE_COUNT = 3  # After the loss of one, each outbound-only site still has two to connect to.
+
+
+def iterate_nat_warnings(roster: Roster) -> Iterator[str]:
+    if (
+        roster.outbound_only_sites
+        and len(roster.by_site) > 1
+        and len(roster.dialable_sites) < MIN_DIALABLE_SITE_COUNT
+    ):
+        yield (
+            f"only {len(roster.dialable_sites)} of {len(roster.by_site)} sites can be dialled, and without them the "
+            f"outbound_only sites cannot reach each other; make at least {MIN_DIALABLE_SITE_COUNT} sites dialable"
+        )
 
 
 def iterate_warnings(roster: Roster, layout: Layout) -> Iterator[str]:
     settings, model_size = roster.settings, layout.model_size
     sizes = estimate_round_sizes(layout, settings.is_compact)
+    yield from iterate_nat_warnings(roster)
     unrated_sites = {
         member.site for member in roster.members if None in (member.uplink_mbit, member.downlink_mbit)
     }
@@ -32,8 +46,13 @@ def iterate_warnings(roster: Roster, layout: Layout) -> Iterator[str]:
     for member in (roster.by_id[peer_ids[0]] for peer_ids in roster.by_site.values()):
         if any(rate and rate < MIN_LINK_MBIT for rate in (member.uplink_mbit, member.downlink_mbit)):
             yield f"site {member.site} has a link below {MIN_LINK_MBIT:g} Mbit/s, and may catch up late (P4)"
-    local_names = [member.name for member in roster.members if _is_loopback(member.address)]
-    if 0 < len(local_names) < len(roster.members):
+    dialled = [
+        item
+        for item in roster.members
+        if item.site in roster.dialable_sites or len(roster.by_site[item.site]) > 1
+    ]
+    local_names = [member.name for member in dialled if _is_loopback(member.address)]
+    if 0 < len(local_names) < len(dialled):
         yield f"other machines cannot dial the loopback address of {local_names[0]}"
     if 0 < settings.round_period < compute_link_bound(roster, *sizes):
         yield f"the link bound exceeds --round-period {settings.round_period:g}"

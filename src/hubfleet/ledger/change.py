@@ -71,6 +71,8 @@ class Change(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fie
     signer: bytes = b""
     """The one of Roster.signing_keys that has signed this change. Empty for the admin key."""
     replacement: Replacement | None = None
+    outbound_only_sites: tuple[str, ...] | None = None
+    """Replaces Roster.outbound_only_sites."""
 
     @property
     def needs_admin_key(self) -> bool:
@@ -205,6 +207,7 @@ class _Draft:
         self._config = roster.config
         self._pause_rounds = roster.pause_rounds
         self._signing_keys = roster.signing_keys
+        self._outbound_only_sites = roster.outbound_only_sites
 
     def apply(self, change: Change, round_number: int) -> None:
         self._apply_controls(change, round_number)
@@ -249,6 +252,8 @@ class _Draft:
             self._extended_rounds += (round_number + 1,)
         if change.replacement:
             self._replacement_rounds += (round_number,)
+        if change.outbound_only_sites is not None:
+            self._outbound_only_sites = change.outbound_only_sites
         self._settings = change.settings or self._settings
         self._versions.append(VersionParameters(round_number + 1, id_count, self._settings.max_staleness))
 
@@ -296,4 +301,5 @@ class _Draft:
             pause_rounds=self._pause_rounds,
             signing_keys=self._signing_keys,
             replacement_rounds=self._replacement_rounds,
+            outbound_only_sites=self._outbound_only_sites,
         )

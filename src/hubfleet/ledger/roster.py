@@ -223,6 +223,8 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
     """Those of earlier values of keep_rounds and keep_every, so that a new value revives no round."""
     pause_rounds: tuple[int, ...] = ()
     """The rounds whose records have changed is_paused."""
+    outbound_only_sites: tuple[str, ...] = ()
+    """The sites that accept no connection from other sites, sorted. Their addresses are valid only in their LAN."""
 
     def get_sharing_round(self, round_number: int) -> int:
         """Return the round of the pause during which round_number was decided, or else round_number.
@@ -336,6 +338,15 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
         return sites
 
     @cached_property
+    def dialable_sites(self) -> dict[str, list[int]]:
+        """The entries of by_site that are not in outbound_only_sites."""
+        excluded = set(self.outbound_only_sites)
+        return {site: peer_ids for site, peer_ids in self.by_site.items() if site not in excluded}
+
+    def is_outbound_only(self, peer_id: int) -> bool:
+        return peer_id in self.by_id and self.by_id[peer_id].site not in self.dialable_sites
+
+    @cached_property
     def bitmap(self) -> int:
         return make_bitmap(self.by_id)
 
@@ -358,10 +369,9 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
 
     @cached_property
     def _site_rates(self) -> list[float]:
-        """The hub_bytes_per_second of the sites, in descending order."""
-        return sorted(
-            (self.by_id[ids[0]].hub_bytes_per_second for ids in self.by_site.values()), reverse=True
-        )
+        """The hub_bytes_per_second of the sites that can have a hub, in descending order."""
+        sites = self.dialable_sites or self.by_site
+        return sorted((self.by_id[ids[0]].hub_bytes_per_second for ids in sites.values()), reverse=True)
 
     @cached_property
     def _required_hub_capacity(self) -> float:
@@ -380,11 +390,12 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
         """The bytes per second by which each peer's site is too slow for a hub.
 
         A site is fast enough if it has its share of _required_hub_capacity, or at least 1 / HUB_RATE_MARGIN of
-        the rate of the slowest site that hub_count hubs need.
+        the rate of the slowest site that hub_count hubs need. An outbound-only site is never fast enough.
         """
         rates = self._site_rates[: self.hub_count]
         threshold = min(self._required_hub_capacity / len(rates), rates[-1] / HUB_RATE_MARGIN)
-        return {member.id: max(0.0, threshold - member.hub_bytes_per_second) for member in self.members}
+        deficits = {member.id: max(0.0, threshold - member.hub_bytes_per_second) for member in self.members}
+        return deficits | dict.fromkeys(filter(self.is_outbound_only, self.by_id), math.inf)
 
     @cached_property
     def well_connected(self) -> frozenset[int]:

@@ -59,7 +59,7 @@ def create_fleet(
 
 
 def build_roster(rows: Sequence[InventoryRow], settings: Settings) -> Roster:
-    """Validate rows and settings. A link rate in any row of a site applies to the site."""
+    """Validate rows and settings."""
     validate_rows(rows)
     validate_settings(settings, len(rows))
     if settings.has_remote_acknowledgement and len({row.site for row in rows}) == 1:
@@ -73,8 +73,15 @@ def build_roster(rows: Sequence[InventoryRow], settings: Settings) -> Roster:
         Member(peer_id, row.name, row.site, row.address, uplinks.get(row.site), downlinks.get(row.site))
         for peer_id, row in enumerate(rows)
     )
+    outbound_only_sites = tuple(sorted({row.site for row in rows if row.outbound_only}))
+    roster = Roster(members, settings, outbound_only_sites=outbound_only_sites)
+    if len(roster.by_site) > 1 and not roster.dialable_sites:
+        raise ConfigurationError(
+            f"all {len(roster.by_site)} sites would be outbound_only, so none could connect to another; "
+            "at least one site needs addresses that the others can dial"
+        )
     # Decoding converts int seconds to float, so that the digest equals the one that each peer computes.
-    return msgspec.msgpack.decode(Roster(members, settings).encoded, type=Roster)
+    return msgspec.msgpack.decode(roster.encoded, type=Roster)
 
 
 def build_configs(

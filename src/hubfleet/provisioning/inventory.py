@@ -20,6 +20,11 @@ _COLUMNS = tuple(field.name for field in fields(InventoryRow))
 _REQUIRED_COLUMNS = ("name", "site", "address")
 _NUMBER_PATTERN = re.compile(r"[+-]?([0-9]+[.,]?[0-9]*|[.,][0-9]+)([eE][+-]?[0-9]+)?")
 _AMBIGUOUS_NUMBER_PATTERN = re.compile(r"\+?[1-9][0-9]{0,2}[.,][0-9]{3}")
+_FLAG_VALUES = {
+    "": None,
+    **dict.fromkeys(("true", "yes", "y", "1", "1.0", "x"), True),
+    **dict.fromkeys(("false", "no", "n", "0", "0.0"), False),
+}
 
 
 def read_inventory(path: Path, is_partial: bool = False) -> list[InventoryRow]:
@@ -133,6 +138,8 @@ def _parse_row(cells: dict[str, str], row_number: int) -> InventoryRow:
     uplink_mbit, downlink_mbit = (
         _parse_rate(cells.get(column, ""), row_number, column) for column in RATE_COLUMNS
     )
+    if (flag := cells.get("outbound_only", "")).casefold() not in _FLAG_VALUES:
+        raise CellError(row_number, "outbound_only", f"{flag!r} is not true, false, yes, no, 1, 0 or empty")
     return InventoryRow(
         name=cells["name"],
         site=cells["site"],
@@ -141,6 +148,7 @@ def _parse_row(cells: dict[str, str], row_number: int) -> InventoryRow:
         uplink_mbit=uplink_mbit,
         downlink_mbit=downlink_mbit,
         listen_address=cells.get("listen_address") or None,
+        outbound_only=_FLAG_VALUES[flag.casefold()],
     )
 
 

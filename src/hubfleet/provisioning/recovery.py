@@ -139,6 +139,7 @@ class RecoveryDraft:
             members=self.members,
             removed=tuple(self.edit.removed),
             settings=self.edit.get_changed_settings(),
+            outbound_only_sites=self.edit.find_changed_outbound_only_sites(),
             key_generations=dict(key_generations),
             timeline=Timeline(order.epoch.timeline_id, parent.round + 1),
             recovery_generation=order.epoch.generation,

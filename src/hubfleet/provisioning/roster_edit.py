@@ -10,7 +10,14 @@ import msgspec
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.roster import MAX_PEER_ID, MIN_QUORUM_SIZE, Member, Roster, Settings
 from hubfleet.provisioning.fleet import build_roster
-from hubfleet.provisioning.validation import RATE_COLUMNS, InventoryRow, validate_max_staleness, validate_rows
+from hubfleet.provisioning.validation import (
+    RATE_COLUMNS,
+    SITE_COLUMNS,
+    InventoryRow,
+    format_site_value,
+    validate_max_staleness,
+    validate_rows,
+)
 
 
 class RosterEdit:
@@ -24,6 +31,7 @@ class RosterEdit:
         self._rows = {member.id: _to_row(member) for member in roster.members}
         self._site_values: dict[str, dict[str, Any]] = {
             member.site: {column: getattr(member, column) for column in RATE_COLUMNS}
+            | {"outbound_only": roster.is_outbound_only(member.id)}
             for member in roster.members
         }
 
@@ -55,8 +63,8 @@ class RosterEdit:
             known_value = self._site_values.setdefault(row.site, {}).get(column)
             if known_value not in (None, value):
                 raise ConfigurationError(
-                    f"{column} {value:g} of {row.name!r} conflicts with {known_value:g} of site {row.site!r}; "
-                    "change that with `members update --site`"
+                    f"{column} {format_site_value(value)} of {row.name!r} conflicts with "
+                    f"{format_site_value(known_value)} of site {row.site!r}; change that with `members update --site`"
                 )
             self._site_values[row.site][column] = value
 
@@ -66,7 +74,7 @@ class RosterEdit:
             self.removed.append(peer_id)
 
     def update_member(self, row: InventoryRow) -> None:
-        """A link rate in row applies to its whole site."""
+        """The SITE_COLUMNS of row apply to its whole site."""
         self._rows[self.get_member(row.name).id] = InventoryRow(row.name, row.site, row.address)
         self._site_values.setdefault(row.site, {}).update(_get_site_values(row))
 
@@ -75,7 +83,7 @@ class RosterEdit:
         return self._rows[self.get_member(name).id]
 
     def update_site(self, site: str, **values: float | None) -> None:
-        """values has columns of RATE_COLUMNS, and None keeps one. An earlier update may have created site."""
+        """values has columns of SITE_COLUMNS, and None keeps one. An earlier update may have created site."""
         sites = {row.site for row in self._rows.values()}
         if site not in sites:
             raise ConfigurationError(f"no site is named {site!r}{_suggest(site, sites)}")
@@ -111,14 +119,21 @@ class RosterEdit:
         )
         max_staleness = (self.settings if self.added else settings).max_staleness
         validate_max_staleness(max_staleness, self.roster.id_count + len(self.added))
+        roster = build_roster(rows, settings)
         members = [
             msgspec.structs.replace(
                 member, id=peer_id, batch_bits=self.roster.by_id.get(peer_id, member).batch_bits
             )
-            for peer_id, member in zip(self._rows, build_roster(rows, settings).members, strict=True)
+            for peer_id, member in zip(self._rows, roster.members, strict=True)
         ]
         self._check_addresses(members)
-        return Roster(tuple(members), self.settings)
+        if roster.dialable_sites and set() < self.roster.dialable_sites.keys() <= {
+            *roster.outbound_only_sites
+        }:
+            raise ConfigurationError(
+                "the change makes every dialable site outbound_only; keep one until the new addresses work"
+            )
+        return Roster(tuple(members), self.settings, outbound_only_sites=roster.outbound_only_sites)
 
     def build_members(self) -> tuple[Member, ...]:
         """Return the members that are new, or differ from the present ones."""
@@ -126,6 +141,10 @@ class RosterEdit:
 
     def get_changed_settings(self) -> Settings | None:
         return None if self.settings == self.roster.settings else self.settings
+
+    def find_changed_outbound_only_sites(self) -> tuple[str, ...] | None:
+        sites = self.build_roster().outbound_only_sites
+        return None if sites == self.roster.outbound_only_sites else sites
 
     def _check_addresses(self, members: Sequence[Member]) -> None:
         """With wrong addresses for most peers, no quorum could form again to correct them."""
@@ -143,7 +162,7 @@ def _to_row(member: Member) -> InventoryRow:
 
 
 def _get_site_values(row: InventoryRow) -> dict[str, Any]:
-    return {column: value for column in RATE_COLUMNS if (value := getattr(row, column)) is not None}
+    return {column: value for column in SITE_COLUMNS if (value := getattr(row, column)) is not None}
 
 
 def _suggest(name: str, known_names: Iterable[str]) -> str:

@@ -5,6 +5,7 @@ import re
 import unicodedata
 from collections.abc import Hashable, Iterator, Sequence
 from dataclasses import dataclass
+from typing import Any
 
 import msgspec
 
@@ -31,6 +32,8 @@ MAX_SETTLED_BYTES = MAX_HEADER_BYTES // 2
 """A catch-up sends the settled keys of the staleness window in one frame, together with a record."""
 _SETTLED_ENTRY_BYTES = 8  # The base round and the length of its bitmap.
 RATE_COLUMNS = ("uplink_mbit", "downlink_mbit")
+SITE_COLUMNS = (*RATE_COLUMNS, "outbound_only")
+"""A value in any row of a site applies to the site."""
 _MIN_RATE_MBIT, _MAX_RATE_MBIT = 0.001, 10_000_000
 _NAME_PATTERN = re.compile(r"\w[\w.-]*")
 _WILDCARD_HOSTS = (ALL_INTERFACES, "0.0.0.0", "::")
@@ -38,7 +41,7 @@ _WILDCARD_HOSTS = (ALL_INTERFACES, "0.0.0.0", "::")
 
 @dataclass(frozen=True)
 class InventoryRow:
-    """One peer. The link rates are those of its site."""
+    """One peer. SITE_COLUMNS describe its site."""
 
     name: str
     site: str
@@ -47,6 +50,11 @@ class InventoryRow:
     uplink_mbit: float | None = None
     downlink_mbit: float | None = None
     listen_address: str | None = None
+    outbound_only: bool | None = None
+
+
+def format_site_value(value: float) -> str:
+    return str(value).lower() if isinstance(value, bool) else f"{value:g}"
 
 
 class CellError(ConfigurationError):
@@ -65,8 +73,10 @@ def validate_rows(
 
     row_numbers defaults to 1, 2, 3, ... For rows that are not from one file, it holds the peers' names.
     """
-    first_uses: dict[tuple[str, Hashable], tuple[int, object]] = {}
+    first_uses: dict[tuple[str, Hashable], tuple[int, Any]] = {}
     labels: Sequence[int | str] = row_numbers or range(1, len(rows) + 1)
+    # Which of the sites of a partial inventory are outbound-only depends on the roster.
+    private_sites = {row.site for row in rows if row.outbound_only or is_partial}
     for index, (row_number, row) in enumerate(zip(labels, rows, strict=True)):
         _validate_cells(row, row_number)
         for column, key in _iterate_keys(row):
@@ -75,6 +85,9 @@ def validate_rows(
             if first_index == index:
                 continue
             first_row = _describe_row(labels[first_index])
+            sites = {row.site, rows[first_index].site}
+            if column == "address" and len(sites) == 2 and sites <= private_sites:
+                continue
             if column in ("name", "address"):
                 reason = f"{value!r} duplicates {first_value!r} in {first_row}"
             elif value == first_value:
@@ -83,7 +96,7 @@ def validate_rows(
                 reason = f"{value!r} is spelled {first_value!r} in {first_row}; use one spelling"
             else:
                 reason = (
-                    f"{value:g} conflicts with {first_value:g} in {first_row}; "
+                    f"{format_site_value(value)} conflicts with {format_site_value(first_value)} in {first_row}; "
                     f"the peers of site {row.site!r} share one link"
                 )
             raise CellError(row_number, column, reason)
@@ -100,8 +113,9 @@ def _iterate_keys(row: InventoryRow) -> Iterator[tuple[str, Hashable]]:
     """Yield each column that is compared between rows, with the key under which rows are compared."""
     yield "name", _fold_text(row.name)
     yield "address", parse_address(row.address)
+    yield "address", (row.site, parse_address(row.address))
     yield "site", _fold_text(row.site)
-    for column in RATE_COLUMNS:
+    for column in SITE_COLUMNS:
         if getattr(row, column) is not None:
             yield column, row.site
 

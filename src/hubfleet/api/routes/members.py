@@ -72,6 +72,7 @@ class MemberRoutes:
                 member.id,
                 member.uplink_mbit,
                 member.downlink_mbit,
+                roster.is_outbound_only(member.id),
                 has_bit(live_peers, member.id) if ledger.round else None,
             )
             for member in roster.members
