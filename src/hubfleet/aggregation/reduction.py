@@ -27,6 +27,7 @@ from hubfleet.ledger.roster import PeerId
 from hubfleet.ledger.size_history import SizeHistory
 from hubfleet.model.layout import Coefficient
 from hubfleet.runtime.buffers import Buffer, compute_digest, compute_message_digest
+from hubfleet.runtime.milestones import Milestone, log_milestone
 from hubfleet.runtime.tasks import run_concurrently
 from hubfleet.transport.channel import Message, RefusedError
 from hubfleet.transport.messenger import Reply
@@ -163,6 +164,7 @@ class ShardReducer:
         return task.result(), b""
 
     async def _reduce_shard(self, request: ReduceShard, shard: range) -> Shard:
+        log_milestone(Milestone.REDUCE_STARTED, request.round)
         store, codec, groups = self._vector_store, self._vector_store.codec, request.groups
         seed = compute_message_digest((request.round, request.checksum))
         rounding = Rounding(request.step_ratio, seed) if request.step_ratio else None
@@ -226,6 +228,7 @@ class ShardReducer:
         ordered = [runs[start] for start in sorted(runs)]
         encoded_chunks = [chunk for run, _ in ordered for chunk in run.chunks]
         self._publish_shard(request.round, shard.start, encoded_chunks)
+        log_milestone(Milestone.REDUCED, request.round)
         checksums = [(1.0, run.checksum) for run, _ in ordered if run.checksum]
         return Shard(
             tuple(digest for _, digests in ordered for digest in digests),

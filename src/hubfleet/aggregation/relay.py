@@ -32,6 +32,7 @@ from hubfleet.ledger.record import UpdateKey
 from hubfleet.overlay.failure_detector import FailureDetector
 from hubfleet.overlay.hub_groups import list_upload_hubs
 from hubfleet.overlay.plan import CurrentPlan
+from hubfleet.runtime.milestones import Milestone, log_milestone
 from hubfleet.runtime.tasks import Signal, get_time
 
 logger = logging.getLogger(__name__)
@@ -247,18 +248,25 @@ class Relay:
         return [[inputs[index] for index in indexes] for indexes in groups]
 
     async def _run_output(self, output: _Output, is_root: bool) -> None:
+        def log_progress(milestone: Milestone) -> None:
+            if is_root:
+                log_milestone(milestone, output.group[0] + 1, self._transfers.get_size(vector))
+
         def on_delivered() -> None:
             if not output.is_delivered:
                 output.is_delivered = True
+                log_progress(Milestone.BATCH_UPLOADED)
                 self._changed.notify()
 
         vector = WeightedSum.from_entries(output.inputs)
+        log_progress(Milestone.BATCH_STARTED)
         try:
             if not await self._cross_checker.check_batch(vector, lambda: self._list_checking_peers(output)):
                 raise WrongSumError("other peers compute another manifest from its inputs")
             step_ratio = self._choose_step_ratio(vector, output, is_root)
             with self._progress.count_as_progress(output.group[0]):
                 vector = await vector.encode(self._vector_store, step_ratio)
+            log_progress(Milestone.BATCH_ENCODED)
             conflicts = await self._send(vector, output, is_root, on_delivered)
             self._update_separated()
             self._taken.update(key for key in conflicts if not self._is_separated_from(key, vector.manifest))

@@ -31,6 +31,7 @@ from hubfleet.ledger.record import Commit, EncodedRecord
 from hubfleet.overlay.links import Links
 from hubfleet.overlay.plan import CandidateDelta, CandidateProgress, CandidateResult, CurrentPlan
 from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.milestones import Milestone, log_milestone
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.store.checkpoints import write_checkpoints
 from hubfleet.store.deltas import DeltaStep, is_small_delta
@@ -210,6 +211,7 @@ class ModelDisseminator:
             self._remote_search.update_polling()
             self._request_chunks(download)
             return await self._changed.wait(self._context.heartbeat_interval / 4)
+        log_milestone(Milestone.DOWNLOADED, target.round, len(buffer.data))
         self.server.advertise()
         if target.parent is None:
             await self._finish_model(target, buffer)
@@ -365,6 +367,7 @@ class ModelDisseminator:
             if state:
                 state.is_evaluated, state.wrong_chunks = True, evaluation.wrong_chunks
         else:
+            log_milestone(Milestone.REBUILT, target.round)
             step = DeltaStep(target.round, target.parent, target.manifest, result.model)
             self._store.cache.put_model(target.round, result.model, evaluation.model)
             write = self._write_round(step, delta.data, evaluation.model, evaluation.may_derive)
@@ -378,6 +381,7 @@ class ModelDisseminator:
         if may_derive:
             await save_delta()
         await self._store.save_model(step.round, step.model.sha256, model)
+        log_milestone(Milestone.STORED, step.round)
         follows_delta = (step.round - 1, step.parent.sha256) in self._store.deltas.files
         if is_small_delta(step.delta, step.model) and (len(delta) or follows_delta):
             with suppress(OSError):
