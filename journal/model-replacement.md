@@ -45,3 +45,15 @@ The layout is captured by some twenty components. Rather than swap it, a peer re
 
 A start from disk takes the same path: the first `Peer` has the provisioned format, reads the state file, and ends before it writes anything.
 The whole fleet restarts within a second, so every link is dialled again. That cost was not measured above 134 simulated peers.
+
+## Expired or replaced
+
+A random run (seed 1540000047 with 5 to 12 peers) reported `model_replaced` for an update that had expired earlier. The search took the round by which 24 later keys must have left the window for the round
+in which they did. That is only an upper bound: it misses later keys in pruned rounds, and is too high for later keys that were included late. I first blamed only the prune; the second case needs none.
+
+| option | result |
+| --- | --- |
+| Start the count from the prune's lists | Not built. Keys that a deleted record settled, and that were still in the window at the prune, are in no list |
+| **The replacement's record holds the lists, as a prune's does** | Chosen. One lookup answers whether the key was open. It costs under 8 bytes per peer in that one record |
+
+`test_reason_is_the_first_event_that_closed_the_key` covers both cases on each side of the limit; 20 of its 64 cases failed before.

@@ -264,6 +264,7 @@ class Ledger:
         roster = self.build_roster(change)
         settled = self._settle(batches, rejections, roster)
         is_replacement = roster.last_replacement_round > self.round
+        is_prune = change and change.decode().pruned_round_count
         keeps_last_change = not (delta or is_replacement) and roster.timeline == self.roster.timeline
         if unarchived_rounds is None:
             unarchived_rounds = self.record.body.unarchived_rounds
@@ -290,7 +291,7 @@ class Ledger:
             archived_round_count=max(archived_round_count, self.record.body.archived_round_count),
             unarchived_rounds=tuple(unarchived_rounds),
             change=change,
-            settled_lists=settled.lists if change and change.decode().pruned_round_count else (),
+            settled_lists=settled.lists if is_prune else self.settled.lists if is_replacement else (),
             statistics_age=compute_statistics_age(self.record.body, model, has_same_statistics),
         )
         return EncodedRecord.encode(body)

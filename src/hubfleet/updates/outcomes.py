@@ -5,7 +5,6 @@ answers with the keys that the record settles: 500 bytes for 4,000 updates, agai
 answers are cached, and only the record that settles the key is fetched.
 """
 
-import math
 from collections.abc import Callable
 from itertools import chain, islice
 from typing import TypeAlias
@@ -64,7 +63,7 @@ class UpdateOutcomes:
         ledger = self._context.ledger
         peer_id, base_round = key
         replacement_round = min(
-            (item for item in ledger.roster.replacement_rounds if item > base_round), default=math.inf
+            (item for item in ledger.roster.replacement_rounds if item > base_round), default=ledger.round + 1
         )
         if replacement_round <= ledger.round and ledger.settled.is_unsettled(key):
             return UpdateView(ledger.round, "rejected", reason=REPLACED_REASON)
@@ -112,8 +111,11 @@ class UpdateOutcomes:
                 f"the rounds that could have settled update {update_id} were pruned or abandoned; "
                 f"the oldest round is {oldest_round}"
             )
-        reason = REPLACED_REASON if replacement_round <= last_round else "expired"
-        return UpdateView(ledger.round, "rejected", reason=reason)
+        # last_round is only an upper bound. If the replacement's record is deleted, key was open at a later prune.
+        is_replaced = replacement_round <= last_round and (
+            replacement_round < oldest_round or await self._is_open_in_record(key, replacement_round)
+        )
+        return UpdateView(ledger.round, "rejected", reason=REPLACED_REASON if is_replaced else "expired")
 
     async def _was_open_at_prune(self, key: UpdateKey) -> bool:
         """Return whether the latest prune shows that no deleted record has settled key. Raises UnavailableError."""
@@ -123,7 +125,11 @@ class UpdateOutcomes:
             key[1]
         ):
             return False
-        commit = await self._history.fetch_record(prune_round)
+        return await self._is_open_in_record(key, prune_round)
+
+    async def _is_open_in_record(self, key: UpdateKey, round_number: int) -> bool:
+        """round_number is that of a prune or a replacement. Raises UnavailableError."""
+        commit = await self._history.fetch_record(round_number)
         return is_open_below_window(commit.record.body.settled_lists, *key)
 
     async def _fetch_index(self, round_number: int) -> KeyIndex | None:

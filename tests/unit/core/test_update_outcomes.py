@@ -10,6 +10,7 @@ import pytest
 from hubfleet.errors import PrunedError
 from hubfleet.ledger.change import sign_change
 from hubfleet.ledger.record import Batch, Commit, EncodedRecord, ModelManifest, Record, Update
+from hubfleet.ledger.replacement import ModelFormat, Replacement
 from hubfleet.ledger.roster import Roster, Settings
 from hubfleet.ledger.settled import SettledKeys
 from hubfleet.updates.outcomes import UpdateOutcomes, build_key_index
@@ -98,6 +99,13 @@ class LocalArchive:
     def prune_rounds(self):
         self.commit_rounds(1, pruned_round_count=self.ledger.round)
 
+    def replace_model(self):
+        ledger, model = self.ledger, self.ledger.record.body.model
+        replacement = Replacement(model.sha256, model.size, ModelFormat(b"", None, ()))
+        change = sign_change(ledger.roster, ledger.round, lambda *_: b"", replacement=replacement)
+        self.ledger = ledger.advance(Commit(build_next_record(ledger, change=change), 0))
+        self.commits[self.ledger.round] = self.ledger.commit
+
     async def read_commit(self, round_number):
         assert round_number >= self.ledger.roster.oldest_record_round
         self.read_count += 1
@@ -168,3 +176,28 @@ def test_update_that_a_pruned_round_included_is_not_reported_as_expired(
 
     with pytest.raises(PrunedError):
         archive.find_outcome(0, 0)
+
+
+@pytest.mark.parametrize("later_round_count", [0, 40])
+@pytest.mark.parametrize("update_count", range(22, 30))
+@pytest.mark.parametrize("history", ["complete", "pruned", "late updates", "pruned replacement"])
+def test_reason_is_the_first_event_that_closed_the_key(history, update_count, later_round_count):
+    archive = LocalArchive()
+    archive.commit_rounds(1)
+    if history == "late updates":
+        archive.commit_rounds(40)
+        archive.commit_rounds(1, *(create_manifest(0, base_round=item + 1) for item in range(update_count)))
+    else:
+        archive.commit_rounds(10, owner=0)
+        if history == "pruned":
+            archive.prune_rounds()
+        archive.commit_rounds(update_count - 10, owner=0)
+    was_open = archive.ledger.settled.is_open((0, 0))
+    archive.replace_model()
+    if history == "pruned replacement" and update_count < 24:
+        archive.commit_rounds(5)
+        archive.prune_rounds()
+    archive.commit_rounds(later_round_count, owner=0)
+
+    assert was_open == (update_count < (24 if history == "late updates" else 26))
+    assert archive.find_outcome(0, 0) == ("model_replaced" if was_open else "expired")
