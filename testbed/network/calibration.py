@@ -21,6 +21,8 @@ class LinkMeasurement(msgspec.Struct):
     wire_mbit: float
     """From the kernel's counters, with the Ethernet, IP and TCP headers."""
     payload_mbit: float
+    """wire_mbit times the payload's share of all bytes. The counts of a shorter interval are not comparable, since
+    TCP delivers the bytes behind a lost packet long after they have crossed the link."""
     loaded_round_trip_seconds: float
     """Of one byte on another connection, while the bulk connections fill the queue."""
 
@@ -47,12 +49,14 @@ async def measure_link(
     rates = (rate_mbit, None) if direction == "up" else (None, rate_mbit)
     route = ("shaped", "unshaped") if direction == "up" else ("unshaped", "shaped")
     loop = asyncio.get_running_loop()
-    received_bytes = 0
+    received_bytes, is_sending = 0, True
 
     async def send_blocks(sender: socket.socket) -> None:
-        while True:
+        sender.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, len(_BLOCK))  # Shortens the drain.
+        while is_sending:
             await loop.sock_sendall(sender, _BLOCK)
             await asyncio.sleep(0)
+        sender.shutdown(socket.SHUT_WR)
 
     async def receive_blocks(receiver: socket.socket) -> None:
         nonlocal received_bytes
@@ -60,8 +64,8 @@ async def measure_link(
             received_bytes += len(block)
             await asyncio.sleep(0)
 
-    def read_counters() -> tuple[float, int, int]:
-        return time.monotonic(), getattr(network.read_byte_count("shaped"), direction), received_bytes
+    def read_counters() -> tuple[float, int]:
+        return time.monotonic(), getattr(network.read_byte_count("shaped"), direction)
 
     with ExitStack() as stack:
         sites = [Site("shaped", 1, *rates), Site("unshaped", 1)]
@@ -73,8 +77,9 @@ async def measure_link(
                 stack.enter_context(end).setblocking(False)
         probe, echo = connections.pop()
         async with asyncio.TaskGroup() as group:
-            tasks = [group.create_task(send_blocks(sender)) for sender, _ in connections]
-            tasks += [group.create_task(receive_blocks(receiver)) for _, receiver in connections]
+            for sender, receiver in connections:
+                group.create_task(send_blocks(sender))
+                group.create_task(receive_blocks(receiver))
             await asyncio.sleep(duration)
             before = read_counters()
             await asyncio.sleep(duration)
@@ -83,13 +88,7 @@ async def measure_link(
             await loop.sock_sendall(echo, await loop.sock_recv(echo, 1))
             await loop.sock_recv(probe, 1)
             round_trip = time.monotonic() - after[0]
-            for task in tasks:
-                task.cancel()
-    seconds, wire_bytes, payload_bytes = (b - a for a, b in zip(before, after, strict=True))
-    return LinkMeasurement(
-        direction,
-        configured_mbit,
-        wire_bytes / seconds / 125_000,
-        payload_bytes / seconds / 125_000,
-        round_trip,
-    )
+            is_sending = False
+        payload_share = received_bytes / read_counters()[1]
+    wire_mbit = (after[1] - before[1]) / (after[0] - before[0]) / 125_000
+    return LinkMeasurement(direction, configured_mbit, wire_mbit, wire_mbit * payload_share, round_trip)
