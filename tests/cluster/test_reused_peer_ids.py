@@ -6,6 +6,7 @@ from contextlib import closing
 
 import pytest
 
+from hubfleet.errors import ConflictError
 from hubfleet.ledger.roster import MIN_QUORUM_SIZE, Settings
 from hubfleet.model.files import encode_weights
 from tests.cluster.operated_fleet import OperatedFleet
@@ -55,9 +56,18 @@ def join_fleet(fleet, output_directory, name, member_names):
         lambda: all(fleet.clients[item].get_status() for item in (*member_names, name)), "the peers run"
     )
     if len(member_names) < MIN_QUORUM_SIZE:
-        wait_until(fleet.clients[name].get_start_status, f"the store of {name} is open")
+        wait_until(lambda: is_enrolled(fleet.clients[name]), f"{name} has the record that enrols it")
         fleet.run_script("hubfleet start", HUBFLEET_PEER_DIRECTORY=str(fleet.get_peer_directory(name)))
     fleet.wait_until_voting(*member_names, name)
+
+
+def is_enrolled(client):
+    try:
+        return client.get_start_status()
+    except ConflictError as error:
+        if "no member yet" not in str(error):
+            raise
+        return False
 
 
 def stop_peers(fleet, *names):
