@@ -17,7 +17,7 @@ from benchmarks.scale.run import read_sites
 from hubfleet.aggregation.admission import Submit
 from hubfleet.aggregation.batching import group_inputs
 from hubfleet.aggregation.manifest import Manifest
-from hubfleet.consensus.messages import FLAG_BIT_COUNT, HeartbeatResponse
+from hubfleet.consensus.messages import FLAG_BIT_COUNT, HeartbeatResponse, merge_responses
 from hubfleet.coordinator.round_content import INPUT_REPLICA_COUNT
 from hubfleet.ledger.record import Commit, EncodedRecord, ModelManifest, Update
 from hubfleet.overlay.plan import CandidateResult
@@ -26,8 +26,8 @@ from tests.unit.core.builders import create_ledger, create_roster
 from tests.unit.core.round_script import CALCULATOR, CHUNK_LAYOUT, LAYOUT, RoundScript
 
 ROUND_COUNT = 4
-RESPONSE_SIZE = 50
-"""Peers per merged response."""
+RESPONSE_COUNT = 30
+"""Merged responses per heartbeat."""
 RESPONSE_WAVE_COUNT = 5
 
 
@@ -50,10 +50,12 @@ def measure_round(ledger, rng, measure):
     with measure("relay: group the inputs"):
         group_inputs(ledger, max(inputs, key=len)[:8], LAYOUT, [False] * 8)
     entries = [peer_id << FLAG_BIT_COUNT | flags for peer_id, flags in script.flags.items()]
+    empty = HeartbeatResponse(ledger.round + 1, script.ballot, ())
+    parts = [tuple(entries[index::RESPONSE_COUNT]) for index in range(RESPONSE_COUNT)]
+    responses = [merge_responses(empty, msgspec.structs.replace(empty, entries=part)) for part in parts]
     with measure("coordinator: responses"):
-        for start in [*range(0, len(entries), RESPONSE_SIZE)] * RESPONSE_WAVE_COUNT:
-            part = tuple(entries[start : start + RESPONSE_SIZE])
-            script.round.on_response(HeartbeatResponse(ledger.round + 1, script.ballot, part), script.now)
+        for message in list(map(msgspec.msgpack.encode, responses)) * RESPONSE_WAVE_COUNT:
+            script.round.on_response(msgspec.msgpack.decode(message, type=HeartbeatResponse), script.now)
             script.advance()
     shard_map = ((0, len(CHUNK_LAYOUT.chunks)),)
     requests = [Submit(script.heartbeat.plan_id, Manifest.combine(items), shard_map) for items in inputs]

@@ -6,8 +6,9 @@ once and the other links after a delay, which repairs the tree wherever it has f
 
 from collections.abc import Callable
 
-from hubfleet.consensus.messages import FLAG_BIT_COUNT, Heartbeat, HeartbeatResponse, merge_responses
+from hubfleet.consensus.messages import Heartbeat, HeartbeatResponse, group_entries, merge_responses
 from hubfleet.context import PeerContext
+from hubfleet.ledger.bitmap import has_bit
 from hubfleet.overlay.convergecast import Convergecast
 from hubfleet.overlay.lazy_broadcast import LazyBroadcast
 from hubfleet.overlay.links import Links
@@ -29,7 +30,7 @@ class BroadcastTree:
         self._context = context
         self._links = links
         self._routes: dict[int, int] = {}
-        """For each descendant's peer id, the id of the child that forwarded its response."""
+        """For each child's peer id, the bitmap of the descendants whose latest response it forwarded."""
         self._heartbeats = LazyBroadcast(context, links, LAZY_BROADCAST_HEARTBEATS)
         self._lazy_links: set[Channel] = set()
         """Links to non-children: the other end sent a heartbeat of this ballot after its last response."""
@@ -78,8 +79,10 @@ class BroadcastTree:
         self._lazy_links.discard(channel)
         self._awaited_children.discard(channel)
         self._children.add(channel)
-        for entry in response.entries:
-            self._routes[entry >> FLAG_BIT_COUNT] = channel.peer_id
+        peers, known = sum(group_entries(response.entries).values()), self._routes.get(channel.peer_id, 0)
+        if peers & ~known:
+            self._routes = {child: rest for child, item in self._routes.items() if (rest := item & ~peers)}
+            self._routes[channel.peer_id] = known | peers
 
     def forward_response(self, response: HeartbeatResponse, is_urgent: bool) -> None:
         heartbeat_count = CHILD_WAIT_HEARTBEATS if self._awaited_children else ROUTINE_RESPONSE_HEARTBEATS
@@ -90,9 +93,11 @@ class BroadcastTree:
         """Return the child that forwarded the response of target, or else the parent."""
         parent = self.parent
         neighbours = [peer_id for peer_id in self._links.get_peer_ids() if peer_id != target]
-        for next_hop in (self._routes.get(target), parent.peer_id if parent else None):
+        routes = self._routes.items() if target >= 0 else ()  # Forward.target has no bound.
+        child = next((child for child, peers in routes if has_bit(peers, target)), None)
+        for next_hop in (child, parent.peer_id if parent else None):
             if next_hop in neighbours:
                 return next_hop
         # If the route ended in a link to target that is now cut, any other neighbour may still have one.
-        is_cut = target in self._routes or (parent is not None and parent.peer_id == target)
+        is_cut = child is not None or (parent is not None and parent.peer_id == target)
         return self._context.rng.choice(neighbours) if is_cut and neighbours else None

@@ -1,10 +1,10 @@
 """The coordinator's failure detector, built from heartbeat responses. No I/O: time is an argument."""
 
 import math
-from collections import defaultdict, deque
+from collections import deque
 from collections.abc import Callable
 
-from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag, select_flagged
+from hubfleet.consensus.messages import Entry, Flag, group_entries, select_flagged
 
 
 class FreshSet:
@@ -59,11 +59,9 @@ class LivenessTracker:
         self._healthy = 0
         self._contributing = 0
 
-    def add(self, entries: tuple[int, ...], now: float) -> int:
+    def add(self, entries: tuple[Entry, ...], now: float) -> int:
         """Record HeartbeatResponse.entries, and return the bitmap of the peers with Flag.PROMISED."""
-        peers_by_flags: defaultdict[int, int] = defaultdict(int)
-        for peer_id, flags in dict(divmod(entry, 1 << FLAG_BIT_COUNT) for entry in entries).items():
-            peers_by_flags[flags] |= 1 << peer_id
+        peers_by_flags = group_entries(entries)
         live_peers, promised = sum(peers_by_flags.values()), select_flagged(entries, Flag.PROMISED)
 
         def merge_flag(bitmap: int, flag: Flag) -> int:

@@ -1,18 +1,20 @@
 """The messages of a ballot: the coordinator broadcasts heartbeats, and the responses merge on the way back."""
 
 import enum
+from collections import defaultdict
 from typing import Annotated, TypeAlias
 
 import msgspec
 
 from hubfleet.consensus.paxos import Ballot, Vote, choose_later_vote
-from hubfleet.ledger.bitmap import make_bitmap
+from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap
 from hubfleet.ledger.record import Digest, RoundNumber
 from hubfleet.ledger.roster import MAX_PEER_ID, PeerId
 from hubfleet.overlay.plan import CandidateDelta, CandidateProgress, merge_progress
 from hubfleet.transport.channel import Message
 
 FLAG_BIT_COUNT = 10
+MAX_ENTRY_COUNT = 64  # A merged response with more has one bitmap for each combination of flags.
 
 
 class Flag(enum.IntEnum):
@@ -30,9 +32,36 @@ class Flag(enum.IntEnum):
     TRAINING = 512  # It trains on the latest round, in time for the close, while an older update is pending.
 
 
-def select_flagged(entries: tuple[int, ...], flag: Flag) -> int:
-    """Return the bitmap of the peers that have flag in any of HeartbeatResponse.entries."""
-    return make_bitmap(entry >> FLAG_BIT_COUNT for entry in entries if entry & flag)
+class PeerGroup(msgspec.Struct, frozen=True, array_like=True):
+    flags: int
+    bitmap: Annotated[bytes, msgspec.Meta(max_length=(MAX_PEER_ID + 1) // 8)]
+
+
+Entry: TypeAlias = PeerGroup | Annotated[int, msgspec.Meta(ge=0, lt=MAX_PEER_ID + 1 << FLAG_BIT_COUNT)]
+"""An int is one peer's id shifted left by FLAG_BIT_COUNT, with its flags."""
+
+
+def _decode_entry(entry: Entry) -> tuple[int, int]:
+    if isinstance(entry, int):
+        return entry % (1 << FLAG_BIT_COUNT), 1 << (entry >> FLAG_BIT_COUNT)
+    return entry.flags, decode_bitmap(entry.bitmap)
+
+
+def group_entries(entries: tuple[Entry, ...]) -> dict[int, int]:
+    """Return the bitmap of the peers for each combination of flags. The last entry of a peer counts."""
+    groups, listed_peers = defaultdict[int, int](int), 0
+    for flags, peers in map(_decode_entry, reversed(entries)):
+        groups[flags] |= peers & ~listed_peers
+        listed_peers |= peers
+    return groups
+
+
+def select_flagged(entries: tuple[Entry, ...], flag: Flag) -> int:
+    """Return the bitmap of the peers that have flag in any of entries."""
+    bitmap = 0
+    for flags, peers in map(_decode_entry, entries):
+        bitmap |= peers if flags & flag else 0
+    return bitmap
 
 
 class Condition(enum.IntEnum):
@@ -124,8 +153,7 @@ class Suspicion(Message, frozen=True):
 class HeartbeatResponse(Message, frozen=True):
     round: RoundNumber
     ballot: Ballot
-    entries: tuple[Annotated[int, msgspec.Meta(ge=0, lt=MAX_PEER_ID + 1 << FLAG_BIT_COUNT)], ...]
-    """For each peer, its id shifted left by FLAG_BIT_COUNT, with its flags."""
+    entries: tuple[Entry, ...]
     latest_vote: Vote | None = None
     """The vote with the highest ballot among the peers that have promised."""
     higher_ballot: Ballot | None = None
@@ -148,11 +176,17 @@ class HeartbeatResponse(Message, frozen=True):
 def merge_responses(first: HeartbeatResponse, second: HeartbeatResponse) -> HeartbeatResponse:
     if (first.round, first.ballot) != (second.round, second.ballot):
         return second
+    entries = first.entries + second.entries
+    if len(entries) > MAX_ENTRY_COUNT or not all(isinstance(entry, int) for entry in entries):
+        # This drops a promise or a vote that a peer's later entry lacks, as the loss of a message would.
+        entries = tuple(
+            PeerGroup(flags, encode_bitmap(peers)) for flags, peers in group_entries(entries).items()
+        )
     open_times = [time for time in (first.open_milliseconds, second.open_milliseconds) if time is not None]
     return HeartbeatResponse(
         first.round,
         first.ballot,
-        first.entries + second.entries,
+        entries,
         choose_later_vote(first.latest_vote, second.latest_vote),
         max(filter(None, (first.higher_ballot, second.higher_ballot)), default=None),
         max(open_times, default=None),

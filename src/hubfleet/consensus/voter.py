@@ -6,7 +6,14 @@ from collections.abc import Callable
 
 from hubfleet.consensus.catch_up import StartupCatchUp
 from hubfleet.consensus.follower import Follower
-from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag, Heartbeat, HeartbeatResponse, Notice
+from hubfleet.consensus.messages import (
+    FLAG_BIT_COUNT,
+    Flag,
+    Heartbeat,
+    HeartbeatResponse,
+    Notice,
+    group_entries,
+)
 from hubfleet.consensus.model_provider import ModelProvider
 from hubfleet.consensus.paxos import Acceptor, Vote
 from hubfleet.consensus.state import DurableState
@@ -20,7 +27,7 @@ from hubfleet.store.round_store import RoundStore
 
 def _get_urgent_fields(response: HeartbeatResponse) -> tuple[object, ...]:
     """Return the fields whose change triggers a response before the next heartbeat."""
-    entries = [entry & ~(Flag.PENDING | Flag.CURRENT) for entry in response.entries]
+    entries = [flags & ~(Flag.PENDING | Flag.CURRENT) for flags in group_entries(response.entries)]
     replicas = response.candidate_progress.replicas if response.candidate_progress else ()
     ballots = response.round, response.ballot, response.higher_ballot
     return ballots, entries, replicas, response.archived_rounds, response.faulty_peers

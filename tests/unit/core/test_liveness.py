@@ -1,5 +1,18 @@
+import functools
+import random
+
+import msgspec
+import pytest
+
 from hubfleet.consensus.liveness import LivenessTracker
-from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag, select_flagged
+from hubfleet.consensus.messages import (
+    FLAG_BIT_COUNT,
+    Flag,
+    HeartbeatResponse,
+    group_entries,
+    merge_responses,
+    select_flagged,
+)
 from hubfleet.ledger.bitmap import list_bits
 
 TIMEOUT = 8.0
@@ -76,3 +89,21 @@ def test_promise_age_is_that_of_the_oldest_promise_that_the_quorum_needs():
     for peer_id, now in [(0, 0.0), (1, 2.0), (2, 4.0), (2, 6.0)]:
         liveness.add((create_entry(peer_id, Flag.PROMISED), create_entry(3, Flag.HEALTHY)), now)
     assert [liveness.get_promise_age(is_quorum, now) for now in (7.0, 10.0, 10.1)] == [5.0, 8.0, None]
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_merged_response_has_the_latest_flags_of_each_peer_in_a_few_bitmaps(seed):
+    rng = random.Random(seed)
+    choices = [0, Flag.HEALTHY, Flag.HEALTHY | Flag.PROMISED, sum(Flag)]
+    reports = [(rng.randrange(700), rng.choice(choices)) for _ in range(1000)]
+    responses = [HeartbeatResponse(1, (1, 0, 0, 0), (create_entry(*report),)) for report in reports]
+    subtrees = [
+        functools.reduce(merge_responses, responses[start : start + 200]) for start in range(0, 1000, 200)
+    ]
+    data = msgspec.msgpack.encode(functools.reduce(merge_responses, subtrees))
+
+    groups = group_entries(msgspec.msgpack.decode(data, type=HeartbeatResponse).entries)
+    assert {peer_id: flags for flags, peers in groups.items() for peer_id in list_bits(peers)} == dict(
+        reports
+    )
+    assert len(data) < 700
