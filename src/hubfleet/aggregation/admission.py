@@ -5,15 +5,20 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import TypeAlias
 
+import msgspec
+
 from hubfleet.aggregation.limits import Limits, MeasuredUpdate
-from hubfleet.aggregation.manifest import Manifest, ShardMap, merge_metrics
+from hubfleet.aggregation.manifest import Manifest, ShardMap, collect_metrics, merge_metrics
 from hubfleet.ledger.bitmap import has_bit, make_bitmap
 from hubfleet.ledger.ledger import Ledger
-from hubfleet.ledger.record import Adjustment, Rejection, UpdateKey, compute_weight, get_adjustment
-from hubfleet.ledger.roster import PeerId
+from hubfleet.ledger.record import Adjustment, Batch, Rejection, UpdateKey, compute_weight, get_adjustment
+from hubfleet.ledger.roster import PeerId, Roster
 from hubfleet.ledger.staleness import compute_coefficients
 from hubfleet.model.layout import Layout
 from hubfleet.transport.channel import Message
+
+SiteMetrics: TypeAlias = dict[str, dict[str, tuple[float, int]]]
+"""For each site in a batch, the mean and the sample count of each metric."""
 
 
 class Submit(Message, frozen=True):
@@ -26,6 +31,8 @@ class Submit(Message, frozen=True):
     """How long the chunks took to reach their shard owners, since any earlier submission."""
     coordinator: PeerId | None = None
     """None if that is the receiver."""
+    site_metrics: SiteMetrics = msgspec.field(default_factory=dict)
+    """Set by the peer that verifies the signatures."""
 
 
 class SubmitVerified(Message, frozen=True):
@@ -36,6 +43,19 @@ class SubmitVerified(Message, frozen=True):
 
 Verdict: TypeAlias = list[UpdateKey] | str
 """The response to a Submit, or the reason for its refusal."""
+
+
+def compute_site_metrics(manifest: Manifest, roster: Roster) -> SiteMetrics:
+    """In a batch of several sites, a metric that only some updates have cannot be attributed, and is omitted."""
+    members = roster.all_by_id
+    sites = [members[update.peer].site if update.peer in members else "" for update in manifest.updates]
+    if len(set(sites)) == 1:
+        return {sites[0]: merge_metrics([manifest])}
+    metrics = {name: pairs for name, pairs in collect_metrics([manifest]).items() if len(pairs) == len(sites)}
+    manifests: dict[str, list[Manifest]] = {site: [] for site in sites}
+    for index, (site, update) in enumerate(zip(sites, manifest.updates, strict=True)):
+        manifests[site].append(Manifest(Batch((update,)), {name: metrics[name][index] for name in metrics}))
+    return {site: merge_metrics(items) for site, items in manifests.items()}
 
 
 @dataclass(frozen=True)

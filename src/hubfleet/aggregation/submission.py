@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 import msgspec
 
-from hubfleet.aggregation.admission import Submit, SubmitVerified, Verdict
+from hubfleet.aggregation.admission import Submit, SubmitVerified, Verdict, compute_site_metrics
 from hubfleet.aggregation.authorship import verify_signatures
 from hubfleet.context import PeerContext
 from hubfleet.overlay.plan import CurrentPlan
@@ -46,7 +46,10 @@ class SubmissionVerifier:
                 await context.disk.run(lambda: verify_signatures(context.keyring, manifest))
                 self._verified_digests.add(manifest.digest)
         unsigned = msgspec.structs.replace(manifest, signatures=())
-        submission = _Submission(msgspec.structs.replace(request, manifest=unsigned))
+        site_metrics = compute_site_metrics(manifest, context.roster)
+        submission = _Submission(
+            msgspec.structs.replace(request, manifest=unsigned, site_metrics=site_metrics)
+        )
         self._queues[coordinator].append(submission)
         async with self._request_locks[coordinator]:
             if submission.verdict is None:

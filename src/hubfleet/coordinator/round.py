@@ -28,7 +28,7 @@ import logging
 import math
 import random
 from dataclasses import dataclass
-from typing import TypeAlias
+from typing import TypeAlias, cast
 
 from hubfleet.aggregation.admission import BatchAdmission, Submit
 from hubfleet.aggregation.limits import Limits
@@ -44,9 +44,11 @@ from hubfleet.consensus.paxos import Ballot, PromiseTally
 from hubfleet.coordinator.arrivals import ArrivalTracker
 from hubfleet.coordinator.hub_assignment import ExtendHubs, HubAssignment
 from hubfleet.coordinator.round_content import RoundContent
+from hubfleet.coordinator.round_recorder import RoundRecorder
 from hubfleet.coordinator.round_timing import RoundTiming
-from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, has_bit, make_bitmap
+from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, has_bit, list_bits, make_bitmap
 from hubfleet.ledger.record import LOST_REASON, EncodedRecord, Rejection, Update, UpdateKey
+from hubfleet.ledger.round_report import RoundPhase
 from hubfleet.ledger.size_history import SizeHistory
 from hubfleet.membership.pending_change import PendingRosterChange, ProposeChange
 from hubfleet.overlay.plan import (
@@ -170,6 +172,7 @@ class Round:
         self._results: dict[CandidateResult, int] = {}
         """The bitmap of the peers that have reported each result of _candidate."""
         self._proposal: bytes | None = None
+        self.recorder = RoundRecorder(timing, previous, now)
 
     # Events
 
@@ -202,6 +205,10 @@ class Round:
         known = dict(self._results)
         for result, peer_ids in progress.replicas:
             self._results[result] = known.get(result, 0) | make_bitmap(peer_ids)
+            if self._results[result] != known.get(result):
+                self.recorder.last_peers["disseminate"] = list_bits(
+                    self._results[result] & ~known.get(result, 0)
+                )[-1:]
         if progress.is_advancing or self._results != known:
             self._progress_time = now
 
@@ -234,6 +241,7 @@ class Round:
         if not (conflicts := self.admission.add(request.manifest)):
             self._shard_maps[request.manifest.id], self._timing.submit_time = request.shard_map, now
             self._shard_owners |= make_bitmap(shard_owner for shard_owner, _ in request.shard_map)
+            self.recorder.record_submission(request, now)
             bisect.insort(self._upload_times, request.upload_seconds)
             self._timing.typical_upload_seconds = self._upload_times[(len(self._upload_times) - 1) // 2]
         return conflicts
@@ -257,6 +265,7 @@ class Round:
             self._actions.append(CheckContent(self._content))  # It cancels and repeats the requests.
         elif self._content.add_shard(hub, shard):
             self._shard_progress[hub].set_remaining_count(0, now)
+            self.recorder.last_peers["reduce"] = [hub]
             self._progress_time = now
         else:
             shard_owner = (
@@ -346,6 +355,7 @@ class Round:
     def _enter_phase(self, phase: Phase, now: float) -> None:
         logger.debug("round %d enters phase %s", self._ledger.round + 1, phase.name)
         self.phase, self._phase_time, self._progress_time = phase, now, now
+        self.recorder.record_phase(cast(RoundPhase, phase.name.lower()), now)
         self._shard_progress = {}
 
     def _advance_prepare(self, now: float) -> None:
@@ -442,6 +452,7 @@ class Round:
                 assignment.failed_peers |= self._get_awaited_former_hubs(hub)
         if unusable := assignment.find_unusable(workers, now):
             assignment.exclude_peers(unusable, now)
+            self.recorder.last_peers["failover"] = list_bits(unusable)
             self._start_plan(now)
 
     def _get_awaited_former_hubs(self, hub: int) -> int:
@@ -576,6 +587,7 @@ class Round:
             self._plan_id,
         )
         self._input_ids = frozenset(content.round_inputs.submitted_ids)
+        self.recorder.last_peers["collect"] = list_bits(self.get_awaited_peers(now))
         self._enter_phase(Phase.REDUCE, now)
         self._actions.append(CheckContent(content))
 
@@ -638,6 +650,7 @@ class Round:
             unarchived_rounds=unarchived_rounds,
             change=pending_change.change if pending_change else None,
         )
+        record = self.recorder.attach_report(record, inputs, self.liveness.get_live_peers(now), now)
         self._proposal = record.hash
         self._actions.append(record)
         self._enter_phase(Phase.ACCEPT, now)

@@ -215,6 +215,8 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True):
     """None without a delta, or with the default settings."""
     last_change: LastChange | None = None
     """Only a round without a delta passes it on, and only while the fleet has a server_momentum."""
+    report: bytes = b""
+    """An encoded RoundReport, which only the coordinator and the monitoring decode."""
 
 
 _record_decoder = msgspec.msgpack.Decoder(Record)

@@ -6,6 +6,7 @@ A frame's header is the MessagePack array [kind, request id, message type name, 
 import asyncio
 import enum
 import math
+from collections import Counter
 from typing import ClassVar, TypeVar
 
 import msgspec
@@ -66,6 +67,11 @@ class TrafficCounters:
     received_bytes = 0
     sent_message_count = 0
 
+    def __init__(self) -> None:
+        self.sent_bytes_by_peer = Counter[int]()
+        self.received_bytes_by_peer = Counter[int]()
+        """Both since the monitoring last cleared them."""
+
 
 class Channel:
     def __init__(self, connection: Connection, counters: TrafficCounters) -> None:
@@ -108,6 +114,7 @@ class Channel:
         if self.is_open:
             self.sent_time = get_time()
             self._counters.sent_bytes += len(header) + len(payload)
+            self._counters.sent_bytes_by_peer[self.peer_id] += len(header) + len(payload)
             self._counters.sent_message_count += 1
             self.connection.send(header, payload)
 

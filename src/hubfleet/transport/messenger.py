@@ -182,6 +182,7 @@ class Messenger:
         if channel.is_open:
             channel.received_time = get_time()
             self.counters.received_bytes += len(header) + len(payload)
+            self.counters.received_bytes_by_peer[channel.peer_id] += len(header) + len(payload)
         try:
             envelope = self._envelope_decoder.decode(header)
             if envelope.type_name == EpochNotice.__name__ and self.admission.admit_message(channel):

@@ -1,0 +1,120 @@
+"""Builds the RoundReport of one ballot, with work for each batch, site and absent peer only. No I/O."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable
+
+import msgspec
+import numpy as np
+
+from hubfleet.aggregation.admission import SiteMetrics, Submit
+from hubfleet.aggregation.reduction import RoundInputs
+from hubfleet.consensus.messages import Heartbeat
+from hubfleet.coordinator.round_timing import RoundTiming
+from hubfleet.ledger.bitmap import list_bits, make_bitmap
+from hubfleet.ledger.record import EncodedRecord
+from hubfleet.ledger.round_report import RoundPhase, RoundReport, SiteReport, SiteTraffic
+
+MAX_METRIC_VALUE_COUNT = 2400
+"""Of all sites together: 8 names for 300 sites. The shortest names are kept, and always one."""
+
+
+class RoundRecorder:
+    def __init__(self, timing: RoundTiming, previous: Heartbeat | None, now: float) -> None:
+        """previous is the last heartbeat of an earlier ballot of this round."""
+        self.clock_offset = 0.0
+        """The Unix time minus the monotonic time."""
+        self.parent_accept_seconds: float | None = None
+        self.last_peers: dict[RoundPhase, Iterable[int]] = {}
+        """See RoundReport.last_peers. Without an entry for collect, the latest batch gives it."""
+        self._timing = timing
+        self._transitions: list[tuple[RoundPhase, float]] = [("prepare", -math.inf)]
+        self._submissions: dict[bytes, tuple[float, int, SiteMetrics]] = {}
+        """The first acceptance of each batch, one of its owners and its metrics, by manifest id."""
+        self._traffic: dict[str, tuple[int, int]] = {}
+        if previous and previous.has_quorum:
+            self._transitions = [("failover", -math.inf), ("prepare", now)]
+            self.last_peers["failover"] = [previous.coordinator]
+
+    def record_phase(self, phase: RoundPhase, now: float) -> None:
+        self._transitions.append((phase, now))
+
+    def record_submission(self, request: Submit, now: float) -> None:
+        manifest = request.manifest
+        self._submissions.setdefault(manifest.id, (now, manifest.updates[0].peer, request.site_metrics))
+
+    def record_traffic(self, traffic: Iterable[SiteTraffic]) -> None:
+        self._traffic.update((site, (sent, received)) for site, sent, received in traffic)
+
+    def attach_report(
+        self, record: EncodedRecord, inputs: RoundInputs, live_peers: int, now: float
+    ) -> EncodedRecord:
+        ledger, commit_time = self._timing.ledger, min(self._timing.commit_time, now)
+        parent = RoundReport.decode(ledger.record.body.report) or RoundReport(commit_time + self.clock_offset)
+        # A roster change can close a round before it opens.
+        close_time = next((time for phase, time in self._transitions if phase == "reduce"), now)
+        open_time = max(commit_time, min(self._timing.open_time, close_time))
+        phase_seconds = defaultdict[RoundPhase, float](float, {"period": open_time - commit_time})
+        end_times = [time for _, time in self._transitions[1:]] + [now]
+        for (phase, start_time), end_time in zip(self._transitions, end_times, strict=True):
+            phase_seconds[phase] += max(0.0, end_time - max(start_time, open_time))
+        submitted_ids = set(inputs.submitted_ids)
+        submissions = [item for key, item in self._submissions.items() if key in submitted_ids]
+        last_peers = dict(self.last_peers)
+        if submissions and submissions[-1][0] > open_time and not last_peers.get("collect"):
+            last_peers["collect"] = [submissions[-1][1]]
+        metric_names = sorted(inputs.metrics, key=lambda name: (len(name), name))
+        del metric_names[max(1, MAX_METRIC_VALUE_COUNT // len(ledger.roster.by_site)) :]
+        members, accept_seconds = ledger.roster.all_by_id, self.parent_accept_seconds
+        report = RoundReport(
+            now + self.clock_offset,
+            {phase: round(1000 * seconds) for phase, seconds in phase_seconds.items()},
+            None if accept_seconds is None else round(1000 * accept_seconds),
+            {
+                phase: tuple({members[item].site: item for item in peer_ids if item in members}.values())
+                for phase, peer_ids in last_peers.items()
+            },
+            tuple(metric_names),
+            self._build_sites(parent, submissions, metric_names, open_time),
+            _list_outages(parent, ledger.roster.bitmap & ~live_peers),
+        )
+        return EncodedRecord.encode(
+            msgspec.structs.replace(record.body, report=msgspec.msgpack.encode(report))
+        )
+
+    def _build_sites(
+        self,
+        parent: RoundReport,
+        submissions: Iterable[tuple[float, int, SiteMetrics]],
+        metric_names: list[str],
+        open_time: float,
+    ) -> dict[str, SiteReport]:
+        indexes = {site: index for index, site in enumerate(self._timing.ledger.roster.by_site)}
+        sums = [[0.0] * len(metric_names) for _ in indexes]
+        counts = [[0] * len(metric_names) for _ in indexes]
+        arrivals = {}
+        for time, _, site_metrics in submissions:
+            for site in site_metrics.keys() & indexes.keys():
+                arrivals[site] = round(1000 * (time - open_time))
+                for column, name in enumerate(metric_names):
+                    mean, count = site_metrics[site].get(name, (0.0, 0))
+                    sums[indexes[site]][column] += mean * count
+                    counts[indexes[site]][column] += count
+        with np.errstate(all="ignore"):
+            means = np.divide(sums, counts).astype("<f4")
+        sites = {}
+        for site, index in indexes.items():
+            previous, (sent, received) = parent.sites.get(site, SiteReport()), self._traffic.get(site, (0, 0))
+            sites[site] = SiteReport(
+                max(sent, previous.sent_bytes),
+                max(received, previous.received_bytes),
+                arrivals.get(site),
+                means[index].tobytes() if site in arrivals else b"",
+            )
+        return sites
+
+
+def _list_outages(parent: RoundReport, absent_peers: int) -> tuple[tuple[float, tuple[int, ...]], ...]:
+    groups = [(time, make_bitmap(peer_ids) & absent_peers) for time, peer_ids in parent.outages]
+    groups.append((parent.time, absent_peers & ~sum(peers for _, peers in groups)))
+    return tuple((time, tuple(list_bits(peers))) for time, peers in groups if peers)
