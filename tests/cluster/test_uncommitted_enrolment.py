@@ -42,7 +42,7 @@ def enrol_concurrently(fleet, uncommitted_name, is_earlier_release=False):
     enrolment.write_directories(edit.build_members())
     path = enrolment.pending_directory / uncommitted_name
     if is_earlier_release:
-        credentials = admin.authority.issue_credentials(CONTESTED_ID, enrolment.key_generation)
+        credentials = admin.authority.issue_credentials(CONTESTED_ID, enrolment.key_generations[CONTESTED_ID])
         replace_credentials(PeerDirectory(path), credentials)
     return path
 

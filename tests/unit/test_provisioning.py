@@ -15,6 +15,7 @@ from typer.testing import CliRunner
 
 from hubfleet.cli.disk_forecast import print_round_forecast
 from hubfleet.cli.init import init_fleet
+from hubfleet.cli.option_groups import SettingOptions
 from hubfleet.cli.roster_warnings import iterate_warnings
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.genesis import UNUSED_MARKER
@@ -301,5 +302,5 @@ def test_init_leaves_no_fleet_if_its_sync_fails(tmp_path, monkeypatch, error):
     (model := tmp_path / "initial.safetensors").write_bytes(MODEL)
     (inventory := tmp_path / "peers.csv").write_text("name,site,address\na,s,h:1\nb,s,h:2\nc,s,h:3\n")
     with pytest.raises(ConfigurationError if isinstance(error, OSError) else KeyboardInterrupt):
-        init_fleet(inventory, model, tmp_path / "fleet")
+        init_fleet.__wrapped__(inventory, model, tmp_path / "fleet", SettingOptions())
     assert not (tmp_path / "fleet").exists()

@@ -12,7 +12,8 @@ import pytest
 from typer.main import get_command
 
 from hubfleet.cli import members
-from hubfleet.cli.changes import commit_change
+from hubfleet.cli.changes import ChangeCommand
+from hubfleet.cli.option_groups import SettingOptions
 from hubfleet.errors import ConfigurationError, UnavailableError
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Acknowledgement, Settings
@@ -53,12 +54,12 @@ def test_stored_setting_that_is_now_invalid_blocks_no_other_change():
 
 
 @pytest.mark.parametrize("target", [{"site": "a"}, {"name": "p0"}])
-def test_update_applies_both_the_inventory_and_the_options(target, tmp_path, monkeypatch):
+def test_update_applies_both_the_inventory_and_the_options(target, tmp_path):
     (inventory := tmp_path / "peers.csv").write_text("name,site,address\np0,a,moved:7000\n")
     edit = RosterEdit(ROSTER)
-    monkeypatch.setattr(members.RosterOperation, "start", lambda *arguments: Mock(edit=edit))
+    options = {"inventory": inventory, "uplink_mbit": 20, **target}
 
-    members.update_members(tmp_path, tmp_path, inventory=inventory, uplink_mbit=20, **target)
+    members.update_members.__wrapped__(Mock(edit=edit), SettingOptions(), **options)
 
     member = edit.build_roster().by_name["p0"]
     assert (member.address, member.uplink_mbit) == ("moved:7000", 20)
@@ -89,8 +90,10 @@ def test_rejected_token_after_the_first_offer_leaves_the_outcome_unknown(tmp_pat
         ConfigurationError("401"),
     ]
     admin = SimpleNamespace(sign=lambda purpose, data: b"", path=tmp_path)
+    command = ChangeCommand(tmp_path, tmp_path)
+    command.client, command.admin, command.ledger = client, admin, create_ledger(ROSTER)
     with pytest.raises(UnavailableError, match="may still commit"):
-        commit_change(client, admin, create_ledger(ROSTER), removed=(0,))
+        command.commit_change(removed=(0,))
 
 
 def test_replacement_into_another_output_directory_keeps_the_api_address(tmp_path):
@@ -143,10 +146,12 @@ def test_committed_change_reports_the_directories_that_cannot_be_renamed(
             raise OSError(errno.ENOSPC, "No space left")
         calls.append(original_rename(*arguments))
 
-    monkeypatch.setattr("hubfleet.cli.roster_operation.commit_change", Mock(return_value=1))
+    command = members.RosterCommand(tmp_path, tmp_path, as_json=True)
+    command.admin, command.ledger, command.edit = admin, ledger, edit
+    command.commit_change = Mock(return_value=1)
     monkeypatch.setattr(os, "rename", rename_until_full)
 
-    members.RosterOperation(None, admin, ledger, edit, timeout=1, as_json=True).commit()
+    command.commit_edit()
 
     output = capsys.readouterr()
     paths = json.loads(output.out)["directories"]

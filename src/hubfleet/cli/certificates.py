@@ -8,22 +8,9 @@ from typing import Annotated
 
 import typer
 
-from hubfleet.api.admin_client import AdminClient
-from hubfleet.cli.changes import (
-    DEFAULT_TIMEOUT_SECONDS,
-    AdminDirectoryOption,
-    TimeoutOption,
-    commit_change,
-    open_admin_directory,
-)
-from hubfleet.cli.common import (
-    JsonOption,
-    PeerDirectoryOption,
-    print_diagnostic,
-    print_json,
-    print_table,
-    print_warning,
-)
+from hubfleet.cli.changes import ChangeCommand
+from hubfleet.cli.common import print_diagnostic, print_json, print_table, print_warning
+from hubfleet.cli.option_groups import expand_option_groups
 from hubfleet.errors import ConfigurationError, UnavailableError
 from hubfleet.ledger.roster import Member, Roster
 from hubfleet.provisioning.pending_renewals import read_pending_ids, write_selection
@@ -33,21 +20,18 @@ group = typer.Typer(no_args_is_help=True)
 
 
 @group.command("renew", short_help="Give members new keys, and revoke the old ones.")
+@expand_option_groups
 def renew_certificates(
-    peer_directory: PeerDirectoryOption,
-    admin_directory: AdminDirectoryOption,
+    command: ChangeCommand,
     names: Annotated[list[str] | None, typer.Argument(metavar="[NAME]...", show_default=False)] = None,
     older_than: Annotated[
         float,
         typer.Option(metavar="DAYS", help="Without NAME, skip members renewed or added since. 0 skips none."),
     ] = 30.0,
-    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
-    as_json: JsonOption = False,
 ) -> None:
     """Give members new keys while they train, and revoke the old ones. Run it again for those that were off."""
-    client = AdminClient.from_peer_directory(peer_directory)
-    admin, roster = open_admin_directory(admin_directory, peer_directory), client.get_ledger().roster
-    members = _select_members(roster, names or [], older_than, admin_directory)
+    client, admin, roster = command.client, command.admin, command.ledger.roster
+    members = _select_members(roster, names or [], older_than, admin.path)
     installed_count = 0
 
     def send_requests(requests: Sequence[RenewCertificate]) -> list[Outcome]:
@@ -60,22 +44,19 @@ def renew_certificates(
     accepted_generations = {member.id: roster.get_key_generation(member.id) for member in members}
     if members and not names:
         try:
-            write_selection(admin_directory, accepted_generations)
+            write_selection(admin.path, accepted_generations)
         except OSError as error:  # A read-only admin directory must not prevent a revocation.
             print_warning(f"cannot record the selected members ({error}), so a repetition must name them")
     result = renew_members(admin.authority, accepted_generations, send_requests)
-    ledger = client.get_ledger()  # The roster may have changed meanwhile.
+    ledger = command.ledger = client.get_ledger()  # The roster may have changed meanwhile.
     key_generations = {
         peer_id: generation
         for peer_id, generation in result.key_generations.items()
         if peer_id in ledger.roster.by_id and generation > ledger.roster.get_key_generation(peer_id)
     }
-    round_number = None
-    if key_generations:
-        round_number = commit_change(client, admin, ledger, timeout=timeout, key_generations=key_generations)
-
+    round_number = command.commit_change(key_generations=key_generations) if key_generations else None
     failures = {roster.get_name(peer_id): reason for peer_id, reason in sorted(result.failures.items())}
-    if as_json:
+    if command.as_json:
         renewed = list(map(roster.get_name, result.key_generations))
         print_json({"round": round_number, "renewed": renewed, "failed": failures})
     else:

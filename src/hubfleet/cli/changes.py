@@ -2,13 +2,15 @@
 
 import math
 import time
+from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 from typing import Annotated, Any, TypeAlias
 
 import typer
 
 from hubfleet.api.admin_client import AdminClient
-from hubfleet.cli.common import escape_text, print_diagnostic, print_warning
+from hubfleet.cli.common import JsonOption, PeerDirectoryOption, escape_text, print_diagnostic, print_warning
 from hubfleet.errors import ConfigurationError, HubfleetError, UnavailableError
 from hubfleet.ledger.change import sign_change
 from hubfleet.ledger.errors import ChangeRefusedError
@@ -20,7 +22,6 @@ from hubfleet.provisioning.admin_record import AdminRecord, update_record
 from hubfleet.provisioning.peer_directory import PeerDirectory
 from hubfleet.provisioning.signing_key import SigningKey
 
-DEFAULT_TIMEOUT_SECONDS = 600.0
 SURVEY_TIMEOUT_SECONDS = 900.0
 """A survey waits for the timeout of every absent member, 256 at a time."""
 POLL_SECONDS = 1.0
@@ -38,14 +39,6 @@ OutputOption: TypeAlias = Annotated[
     Path | None,
     typer.Option(
         metavar="DIR", help="Where to write NAME/.", show_default="peers/ beside the admin directory"
-    ),
-]
-TimeoutOption: TypeAlias = Annotated[
-    float,
-    typer.Option(
-        "--timeout",
-        metavar="SECONDS",
-        help="How long to wait for the commit, or for progress of a hand-over.",
     ),
 ]
 
@@ -69,64 +62,88 @@ def save_observation(admin: AdminDirectory | SigningKey, observed: AdminRecord) 
         print_warning(f"cannot record the fleet's progress in {admin.path}: {error}")
 
 
-def commit_change(
-    client: AdminClient,
-    admin: AdminDirectory | SigningKey,
-    ledger: Ledger,
-    *,
-    timeout: float = DEFAULT_TIMEOUT_SECONDS,
-    skips_drain: bool = False,
-    model: bytes = b"",
-    **fields: Any,
-) -> int:
-    """Commit a Change of ledger.roster with fields, and return its round. What it waits for goes to stderr.
+@dataclass
+class ChangeCommand:
+    """The options of a command that commits a change. Nothing is read before a property is."""
 
-    model is that of the field replacement.
-    After InvalidSignatureError or ChangeRefusedError nothing has changed. After UnavailableError, which
-    is raised at timeout or if the peer stops accepting the request, the outcome is unknown.
-    """
-    if math.isnan(timeout) or timeout <= 0:
-        raise ConfigurationError(f"--timeout must be greater than 0, not {timeout:g}")
-    if isinstance(admin, SigningKey):
-        fields["signer"] = admin.public_key
-    try:
-        signed = sign_change(ledger.roster, ledger.round, admin.sign, **fields)
-    except ValueError as error:
-        raise ChangeRefusedError(str(error)) from None
-    save_observation(admin, observed := AdminRecord.from_ledger(ledger))
-    deadline, shown = time.monotonic() + timeout, None
-    drain_states: set[str] = set()
-    unknown_outcome = (
-        "the open round may still commit it, which `hubfleet members` then shows as roster version "
-        f"{ledger.roster.version + 1}, unless another change takes that version"
-    )
-    while (remaining_seconds := deadline - time.monotonic()) > 0:
+    peer_directory: PeerDirectoryOption
+    admin_directory: AdminDirectoryOption
+    timeout: Annotated[
+        float,
+        typer.Option(
+            metavar="SECONDS", help="How long to wait for the commit, or for a hand-over's progress."
+        ),
+    ] = 600.0
+    as_json: JsonOption = False
+
+    @cached_property
+    def client(self) -> AdminClient:
+        return AdminClient.from_peer_directory(self.peer_directory)
+
+    @cached_property
+    def admin(self) -> AdminDirectory:
+        return open_admin_directory(self.admin_directory, self.peer_directory)
+
+    @cached_property
+    def signer(self) -> AdminDirectory | SigningKey:
+        return self.admin
+
+    @cached_property
+    def ledger(self) -> Ledger:
+        client, _ = self.client, self.signer  # A wrong path is reported even if the peer is off.
+        return client.get_ledger()
+
+    def commit_change(self, skips_drain: bool = False, model: bytes = b"", **fields: Any) -> int:
+        """Commit a Change of ledger.roster with fields, and return its round. What it waits for goes to stderr.
+
+        model is that of the field replacement.
+
+        After InvalidSignatureError or ChangeRefusedError nothing has changed. After UnavailableError, which
+        is raised at timeout or if the peer stops accepting the request, the outcome is unknown.
+        """
+        client, admin, ledger, timeout = self.client, self.signer, self.ledger, self.timeout
+        if math.isnan(timeout) or timeout <= 0:
+            raise ConfigurationError(f"--timeout must be greater than 0, not {timeout:g}")
+        if isinstance(admin, SigningKey):
+            fields["signer"] = admin.public_key
         try:
-            view = client.submit_change(
-                signed, min(POLL_SECONDS, remaining_seconds), skips_drain, is_repeated=shown is not None
-            )
-            if view.round is not None:
-                epoch, version = observed.newest_roster
-                save_observation(admin, AdminRecord(epoch.generation, (epoch, version + 1), epoch))
-                return view.round
-            if (waiting_for := str(view.waiting_for)) == UPLOAD_STEP:
-                client.upload_model(model)
-        except UnavailableError as error:
-            waiting_for = f"the peer: {error}"
-            time.sleep(min(POLL_SECONDS, remaining_seconds))
-        except HubfleetError as error:
-            if shown is None or isinstance(error, ChangeRefusedError):
-                raise
-            raise UnavailableError(
-                f"the peer no longer reports on the change ({error}); {unknown_outcome}"
-            ) from error
-        if waiting_for.startswith(DRAIN_STEP) and waiting_for not in drain_states:
-            # A large archive needs longer than any fixed timeout, and a new command would verify it again.
-            drain_states.add(waiting_for)
-            deadline = time.monotonic() + timeout
-        if waiting_for != shown:
-            print_diagnostic(f"Waiting for {escape_text(waiting_for)}")
-            shown = waiting_for
-    raise UnavailableError(
-        f"the change is not committed after {timeout:g} s, waiting for {shown}; {unknown_outcome}"
-    )
+            signed = sign_change(ledger.roster, ledger.round, admin.sign, **fields)
+        except ValueError as error:
+            raise ChangeRefusedError(str(error)) from None
+        save_observation(admin, observed := AdminRecord.from_ledger(ledger))
+        deadline, shown = time.monotonic() + timeout, None
+        drain_states: set[str] = set()
+        unknown_outcome = (
+            "the open round may still commit it, which `hubfleet members` then shows as roster version "
+            f"{ledger.roster.version + 1}, unless another change takes that version"
+        )
+        while (remaining_seconds := deadline - time.monotonic()) > 0:
+            try:
+                view = client.submit_change(
+                    signed, min(POLL_SECONDS, remaining_seconds), skips_drain, is_repeated=shown is not None
+                )
+                if view.round is not None:
+                    epoch, version = observed.newest_roster
+                    save_observation(admin, AdminRecord(epoch.generation, (epoch, version + 1), epoch))
+                    return view.round
+                if (waiting_for := str(view.waiting_for)) == UPLOAD_STEP:
+                    client.upload_model(model)
+            except UnavailableError as error:
+                waiting_for = f"the peer: {error}"
+                time.sleep(min(POLL_SECONDS, remaining_seconds))
+            except HubfleetError as error:
+                if shown is None or isinstance(error, ChangeRefusedError):
+                    raise
+                raise UnavailableError(
+                    f"the peer no longer reports on the change ({error}); {unknown_outcome}"
+                ) from error
+            if waiting_for.startswith(DRAIN_STEP) and waiting_for not in drain_states:
+                # A large archive needs longer than any fixed timeout, and a new command would verify it again.
+                drain_states.add(waiting_for)
+                deadline = time.monotonic() + timeout
+            if waiting_for != shown:
+                print_diagnostic(f"Waiting for {escape_text(waiting_for)}")
+                shown = waiting_for
+        raise UnavailableError(
+            f"the change is not committed after {timeout:g} s, waiting for {shown}; {unknown_outcome}"
+        )

@@ -10,20 +10,8 @@ from typing import Annotated
 import typer
 
 from hubfleet.api.monitoring.diagnosis import format_count
-from hubfleet.cli.common import (
-    AcknowledgementOption,
-    JsonOption,
-    KeepEveryOption,
-    KeepRoundsOption,
-    MaxUpdateNormOption,
-    PrecisionOption,
-    ServerLearningRateOption,
-    ServerMomentumOption,
-    TrainerOption,
-    UpdateLimitsOption,
-    print_diagnostic,
-    select_given_options,
-)
+from hubfleet.cli.common import JsonOption, TrainerOption, print_diagnostic, select_given_options
+from hubfleet.cli.option_groups import SettingOptions, expand_option_groups
 from hubfleet.cli.progress import JsonReporter, TextReporter
 from hubfleet.cluster.local_fleet import FleetOptions, open_local_fleet
 from hubfleet.cluster.monitor import FleetMonitor
@@ -43,7 +31,9 @@ group = typer.Typer(no_args_is_help=True)
 
 
 @group.command("up", short_help="Provision or resume a local fleet, and show its progress.")
+@expand_option_groups
 def run_local_fleet(
+    settings: SettingOptions,
     peers: Annotated[int | None, typer.Option(help=f"Peer processes. [default: {_DEFAULTS.peers}]")] = None,
     sites: Annotated[
         int | None, typer.Option(help=f"Sites, of uneven size. [default: {_DEFAULTS.sites}]")
@@ -54,9 +44,6 @@ def run_local_fleet(
     rounds: Annotated[
         int | None, typer.Option(min=1, help="Stop after this many further rounds. [default: until Ctrl-C]")
     ] = None,
-    round_period: Annotated[
-        float | None, typer.Option(help="Least seconds between the openings of two rounds. [default: 0]")
-    ] = None,
     trainer: Annotated[
         str | None,
         typer.Option(metavar="SPEC", help="synthetic, noop or MODULE:FACTORY. [default: synthetic]"),
@@ -65,30 +52,11 @@ def run_local_fleet(
         Path | None,
         typer.Option(metavar="DIR", help="Keep the fleet here, or resume the one here. [default: temporary]"),
     ] = None,
-    collect_timeout: Annotated[
-        float | None,
-        typer.Option(
-            help=f"Seconds that a round waits for updates. [default: {_DEFAULTS.collect_timeout:g}]"
-        ),
-    ] = None,
-    heartbeat_interval: Annotated[
-        float | None,
-        typer.Option(help=f"Seconds; scales failure detection. [default: {_DEFAULTS.heartbeat_interval:g}]"),
-    ] = None,
-    hub_count: Annotated[int | None, typer.Option(help="Hubs per round. [default: by fleet size]")] = None,
-    update_limits: UpdateLimitsOption = None,
-    acknowledgement: AcknowledgementOption = None,
-    max_update_norm: MaxUpdateNormOption = None,
-    precision: PrecisionOption = None,
-    keep_rounds: KeepRoundsOption = None,
-    keep_every: KeepEveryOption = None,
-    server_learning_rate: ServerLearningRateOption = None,
-    server_momentum: ServerMomentumOption = None,
     seed: Annotated[int | None, typer.Option(min=0, help="Seed of the initial model. [default: 0]")] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Provision or resume a local fleet, run one process per peer and show its progress."""
-    given_options = select_given_options(locals(), FleetOptions.__struct_fields__)
+    given_options = select_given_options(locals(), FleetOptions.__struct_fields__) | settings.given_values
     raise_interrupt_on_signal()
     with open_local_fleet(directory, given_options) as fleet:
         reporter = JsonReporter() if as_json else TextReporter(fleet, is_temporary=directory is None)

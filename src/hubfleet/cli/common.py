@@ -9,8 +9,6 @@ from typing import Annotated, Any, TypeAlias
 import msgspec
 import typer
 
-from hubfleet.ledger.roster import Acknowledgement, Precision
-
 PEER_DIRECTORY_VARIABLE = "HUBFLEET_PEER_DIRECTORY"
 
 PeerDirectoryOption: TypeAlias = Annotated[
@@ -26,43 +24,11 @@ JsonOption: TypeAlias = Annotated[bool, typer.Option("--json", help="Print one J
 TrainerOption: TypeAlias = Annotated[
     str | None, typer.Option("--trainer", metavar="SPEC", help="synthetic, noop or MODULE:FACTORY.")
 ]
-AcknowledgementOption: TypeAlias = Annotated[
-    Acknowledgement | None,
-    typer.Option(help="Whether the second copy of an update is in its own site (the default) or in another."),
-]
-PrecisionOption: TypeAlias = Annotated[
-    Precision | None,
-    typer.Option(help="exact (the default), or compact: unbiased rounding, and about a tenth of the bytes."),
-]
-UpdateLimitsOption: TypeAlias = Annotated[
-    bool | None, typer.Option(help="Cap mistaken sample counts, and scale down oversized updates.")
-]
-ServerLearningRateOption: TypeAlias = Annotated[
-    float | None,
-    typer.Option(metavar="X", help="Scale each round's mean of the updates by X. The default is 1."),
-]
-ServerMomentumOption: TypeAlias = Annotated[
-    float | None,
-    typer.Option(metavar="X", help="Add X times the last change to each round. The default is 0."),
-]
-KeepRoundsOption: TypeAlias = Annotated[
-    int | None,
-    typer.Option(metavar="N", help="Keep the models of the last N rounds. 0, the default, is all."),
-]
-KeepEveryOption: TypeAlias = Annotated[
-    int | None, typer.Option(metavar="K", help="With --keep-rounds, also keep every K-th round. 0 is none.")
-]
-MaxUpdateNormOption: TypeAlias = Annotated[
-    float | None,
-    typer.Option(
-        metavar="NORM", help="Largest L2 norm of an update's parameters. 0, the default, is no limit."
-    ),
-]
 
 
 def select_given_options(arguments: Mapping[str, Any], names: Iterable[str]) -> dict[str, Any]:
     """Return those of a command's arguments, its locals(), that are in names and that the user has given."""
-    return {name: arguments[name] for name in names if arguments[name] is not None}
+    return {name: arguments[name] for name in names if arguments.get(name) is not None}
 
 
 def print_json(value: object) -> None:

@@ -5,18 +5,9 @@ from typing import Annotated, TypeAlias
 
 import typer
 
-from hubfleet.cli.common import (
-    AcknowledgementOption,
-    KeepEveryOption,
-    KeepRoundsOption,
-    MaxUpdateNormOption,
-    PrecisionOption,
-    ServerLearningRateOption,
-    ServerMomentumOption,
-    UpdateLimitsOption,
-    escape_text,
-)
+from hubfleet.cli.common import escape_text
 from hubfleet.cli.disk_forecast import describe_archive_growth, print_round_forecast
+from hubfleet.cli.option_groups import SettingOptions, expand_option_groups
 from hubfleet.cli.roster_warnings import iterate_warnings
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.roster import Settings
@@ -24,13 +15,11 @@ from hubfleet.model.header import extract_header
 from hubfleet.model.kinds import TensorKinds, read_declaration
 from hubfleet.model.layout import Layout
 from hubfleet.provisioning.files import sync_file_system
-from hubfleet.provisioning.fleet import build_roster, create_fleet
+from hubfleet.provisioning.fleet import build_roster, create_fleet, replace_settings
 from hubfleet.provisioning.inventory import read_inventory
 from hubfleet.provisioning.link_bound import compute_link_bound, estimate_round_sizes
 from hubfleet.runtime.text import format_list
 from hubfleet.storage.local_disk import measure_free_bytes
-
-_DEFAULTS = Settings()
 
 StatisticsOption: TypeAlias = Annotated[
     list[str] | None,
@@ -38,53 +27,16 @@ StatisticsOption: TypeAlias = Annotated[
 ]
 
 
+@expand_option_groups
 def init_fleet(
     inventory: Annotated[Path, typer.Option(help="CSV file with the columns name, site and address.")],
     model: Annotated[Path, typer.Option(help="The safetensors file that becomes round 0.")],
     output_directory: Annotated[Path, typer.Option(help="Where to write the fleet. Missing or empty.")],
-    round_period: Annotated[
-        float, typer.Option(help="Minimum seconds between the openings of two rounds.")
-    ] = _DEFAULTS.round_period,
-    collect_timeout: Annotated[
-        float, typer.Option(help="Maximum seconds that a round waits for updates.")
-    ] = _DEFAULTS.collect_timeout,
-    hub_count: Annotated[
-        int | None, typer.Option(help="Hubs per round.", show_default="by fleet size and link rates")
-    ] = None,
-    max_staleness: Annotated[
-        int, typer.Option(help="Rounds by which a new update may lag. An acknowledged one does not expire.")
-    ] = _DEFAULTS.max_staleness,
-    heartbeat_interval: Annotated[
-        float, typer.Option(help="Seconds between heartbeats. The protocol's timeouts are multiples of it.")
-    ] = _DEFAULTS.heartbeat_interval,
-    update_limits: UpdateLimitsOption = True,
-    acknowledgement: AcknowledgementOption = None,
-    max_update_norm: MaxUpdateNormOption = None,
-    precision: PrecisionOption = None,
-    keep_rounds: KeepRoundsOption = None,
-    keep_every: KeepEveryOption = None,
-    server_learning_rate: ServerLearningRateOption = None,
-    server_momentum: ServerMomentumOption = None,
+    options: SettingOptions,
     statistics: StatisticsOption = None,
 ) -> None:
     """Create a fleet's credentials and one directory to copy to each box."""
-    settings = Settings(
-        round_period=round_period,
-        collect_timeout=collect_timeout,
-        hub_count=hub_count,
-        max_staleness=max_staleness,
-        heartbeat_interval=heartbeat_interval,
-        update_limits=_DEFAULTS.update_limits if update_limits else False,
-        acknowledgement=acknowledgement or _DEFAULTS.acknowledgement,
-        precision=precision or _DEFAULTS.precision,
-        max_update_norm=max_update_norm or _DEFAULTS.max_update_norm,
-        keep_rounds=keep_rounds or _DEFAULTS.keep_rounds,
-        keep_every=keep_every or _DEFAULTS.keep_every,
-        server_learning_rate=_DEFAULTS.server_learning_rate
-        if server_learning_rate is None
-        else server_learning_rate,
-        server_momentum=server_momentum or _DEFAULTS.server_momentum,
-    )
+    settings = replace_settings(Settings(), options.given_values)
     rows = read_inventory(inventory)
     roster = build_roster(rows, settings)
     model_data = read_model_file(model)

@@ -8,35 +8,22 @@ import msgspec
 import typer
 
 from hubfleet.api.admin_client import AdminClient
-from hubfleet.cli.changes import (
-    DEFAULT_TIMEOUT_SECONDS,
-    AdminDirectoryOption,
-    OutputOption,
-    TimeoutOption,
-)
+from hubfleet.cli.changes import OutputOption
 from hubfleet.cli.common import (
     PEER_DIRECTORY_VARIABLE,
-    AcknowledgementOption,
     JsonOption,
-    KeepEveryOption,
-    KeepRoundsOption,
-    MaxUpdateNormOption,
     PeerDirectoryOption,
-    PrecisionOption,
-    ServerLearningRateOption,
-    ServerMomentumOption,
-    UpdateLimitsOption,
     print_json,
     print_table,
     print_warning,
     select_given_options,
 )
 from hubfleet.cli.disk_forecast import print_round_forecast
-from hubfleet.cli.roster_operation import RosterOperation
+from hubfleet.cli.option_groups import SettingOptions, expand_option_groups
+from hubfleet.cli.roster_operation import RemovalCommand, RosterCommand
 from hubfleet.cli.roster_warnings import iterate_nat_warnings
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.ledger import Ledger
-from hubfleet.ledger.roster import Settings
 from hubfleet.provisioning.inventory import read_inventory
 from hubfleet.provisioning.validation import SITE_COLUMNS, InventoryRow
 
@@ -51,21 +38,6 @@ AddressOption: TypeAlias = Annotated[str | None, typer.Option(metavar="HOST:PORT
 RateOption: TypeAlias = Annotated[float | None, typer.Option(metavar="MBIT", help="Of the whole site.")]
 OutboundOnlyOption: TypeAlias = Annotated[
     bool | None, typer.Option(help="Whether the site accepts no connection from others, as behind NAT.")
-]
-SecondsOption: TypeAlias = Annotated[float | None, typer.Option(metavar="SECONDS")]
-SkipOption: TypeAlias = Annotated[
-    bool,
-    typer.Option(
-        "--skip-hand-over", help="Treat the leaving peers as unreachable, and do not wait for them."
-    ),
-]
-RoundLossOption: TypeAlias = Annotated[
-    str | None,
-    typer.Option(metavar="ROUNDS", help="Accept the loss of the rounds that a refusal named, as in 1-3,7."),
-]
-UpdateLossOption: TypeAlias = Annotated[
-    str | None,
-    typer.Option(metavar="NAMES", help="Accept the loss of the updates of the peers that a refusal named."),
 ]
 
 group = typer.Typer()
@@ -142,9 +114,9 @@ def list_members(
 
 
 @group.command("add", short_help="Enrol peers, and write their directories.")
+@expand_option_groups
 def add_members(
-    peer_directory: PeerDirectoryOption,
-    admin_directory: AdminDirectoryOption,
+    command: RosterCommand,
     name: NameArgument = None,
     site: SiteOption = None,
     address: AddressOption = None,
@@ -155,8 +127,6 @@ def add_members(
     outbound_only: OutboundOnlyOption = None,
     inventory: InventoryOption = None,
     output_directory: OutputOption = None,
-    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
-    as_json: JsonOption = False,
 ) -> None:
     """Enrol NAME, or every new row of an inventory, and write a directory to copy to each box."""
     cells = select_given_options(locals(), (field.name for field in dataclasses.fields(InventoryRow)))
@@ -166,41 +136,34 @@ def add_members(
         rows = [InventoryRow(**cells)]
     else:
         raise ConfigurationError("give either NAME with --site and --address, or only --inventory")
-    operation = RosterOperation.start(peer_directory, admin_directory, timeout, as_json)
     for row in rows:
-        operation.edit.add_member(row)
-    operation.commit(output_directory)
+        command.edit.add_member(row)
+    command.commit_edit(output_directory)
 
 
 @group.command("remove")
+@expand_option_groups
 def remove_members(
-    peer_directory: PeerDirectoryOption,
-    admin_directory: AdminDirectoryOption,
+    command: RemovalCommand,
     names: Annotated[list[str] | None, typer.Argument(metavar="[NAME]...", show_default=False)] = None,
     site: Annotated[list[str] | None, typer.Option(metavar="NAME", help="Every peer of this site.")] = None,
     inventory: InventoryOption = None,
-    skips_drain: SkipOption = False,
-    accept_round_loss: RoundLossOption = None,
-    accept_update_loss: UpdateLossOption = None,
-    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
-    as_json: JsonOption = False,
 ) -> None:
     """Remove peers, and lock them out."""
     if not (names or site or inventory):
         raise ConfigurationError("give a NAME, --site or --inventory")
     listed = [row.name for row in read_inventory(inventory, is_partial=True)] if inventory else []
-    operation = RosterOperation.start(peer_directory, admin_directory, timeout, as_json)
-    listed += [name for site_name in site or () for name in operation.edit.list_site_names(site_name)]
+    listed += [name for site_name in site or () for name in command.edit.list_site_names(site_name)]
     for name in (*(names or ()), *listed):
-        operation.edit.remove_member(name)
-    operation.accept_loss(accept_round_loss, accept_update_loss)
-    operation.commit(skips_drain=skips_drain)
+        command.edit.remove_member(name)
+    command.commit_removal()
 
 
 @group.command("update", short_help="Change a site, an address, a link or the round settings.")
+@expand_option_groups
 def update_members(
-    peer_directory: PeerDirectoryOption,
-    admin_directory: AdminDirectoryOption,
+    command: RosterCommand,
+    settings: SettingOptions,
     name: NameArgument = None,
     site: Annotated[
         str | None, typer.Option(metavar="NAME", help="The new site of NAME, or else the site to update.")
@@ -210,35 +173,16 @@ def update_members(
     downlink_mbit: RateOption = None,
     outbound_only: OutboundOnlyOption = None,
     inventory: InventoryOption = None,
-    round_period: SecondsOption = None,
-    collect_timeout: SecondsOption = None,
-    hub_count: Annotated[int | None, typer.Option(help="0 restores the default.")] = None,
-    max_staleness: Annotated[
-        int | None, typer.Option(metavar="ROUNDS", help="Limits only new updates.")
-    ] = None,
-    heartbeat_interval: SecondsOption = None,
-    update_limits: UpdateLimitsOption = None,
-    acknowledgement: AcknowledgementOption = None,
-    max_update_norm: MaxUpdateNormOption = None,
-    precision: PrecisionOption = None,
-    keep_rounds: KeepRoundsOption = None,
-    keep_every: KeepEveryOption = None,
-    server_learning_rate: ServerLearningRateOption = None,
-    server_momentum: ServerMomentumOption = None,
-    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
-    as_json: JsonOption = False,
 ) -> None:
     """Change a peer's site or address, a site's link, or the round settings."""
     link = select_given_options(locals(), SITE_COLUMNS)
-    settings = select_given_options(locals(), Settings.__struct_fields__)
     if (address is not None and name is None) or (link and name is None and site is None):
         raise ConfigurationError("--address needs NAME, and a link option needs NAME or --site")
     has_peer_value = name is not None and (site, address) != (None, None)
-    if not (link or has_peer_value or inventory or settings):
+    if not (link or has_peer_value or inventory or settings.given_values):
         raise ConfigurationError("give a value to change; see `hubfleet members update --help`")
     rows = read_inventory(inventory, is_partial=True) if inventory else []
-    operation = RosterOperation.start(peer_directory, admin_directory, timeout, as_json)
-    edit = operation.edit
+    edit = command.edit
     for row in rows:
         edit.update_member(row)
     if name is not None:
@@ -247,31 +191,24 @@ def update_members(
         edit.update_member(InventoryRow(name, row.site if site is None else site, new_address, **link))
     elif site is not None:
         edit.update_site(site, **link)
-    edit.update_settings(**settings)
-    operation.commit()
+    edit.update_settings(**settings.given_values)
+    command.commit_edit()
 
 
 @group.command("replace", short_help="Lock out a box, and enrol a new one under its name.")
+@expand_option_groups
 def replace_member(
-    peer_directory: PeerDirectoryOption,
-    admin_directory: AdminDirectoryOption,
+    command: RemovalCommand,
     name: Annotated[str, typer.Argument(metavar="NAME")],
     address: AddressOption = None,
     api_address: AddressOption = None,
     listen_address: AddressOption = None,
     output_directory: OutputOption = None,
-    skips_drain: SkipOption = False,
-    accept_round_loss: RoundLossOption = None,
-    accept_update_loss: UpdateLossOption = None,
-    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
-    as_json: JsonOption = False,
 ) -> None:
     """Lock out the box NAME, and write a directory with new credentials for the box that takes its place."""
-    operation = RosterOperation.start(peer_directory, admin_directory, timeout, as_json)
-    member = operation.edit.get_member(name)
-    operation.edit.remove_member(name)
-    operation.edit.add_member(
+    member = command.edit.get_member(name)
+    command.edit.remove_member(name)
+    command.edit.add_member(
         InventoryRow(name, member.site, address or member.address, api_address, listen_address=listen_address)
     )
-    operation.accept_loss(accept_round_loss, accept_update_loss)
-    operation.commit(output_directory, skips_drain)
+    command.commit_removal(output_directory)

@@ -4,22 +4,16 @@ from typing import Annotated
 
 import typer
 
-from hubfleet.api.admin_client import AdminClient
-from hubfleet.cli.changes import (
-    DEFAULT_TIMEOUT_SECONDS,
-    AdminDirectoryOption,
-    TimeoutOption,
-    commit_change,
-    open_admin_directory,
-)
-from hubfleet.cli.common import JsonOption, PeerDirectoryOption, print_json
+from hubfleet.cli.changes import ChangeCommand
+from hubfleet.cli.common import print_json
+from hubfleet.cli.option_groups import expand_option_groups
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.ledger import Ledger
 
 
+@expand_option_groups
 def prune_rounds(
-    peer_directory: PeerDirectoryOption,
-    admin_directory: AdminDirectoryOption,
+    command: ChangeCommand,
     before_round: Annotated[
         int | None, typer.Option("--before", min=0, metavar="ROUND", help="Remove the rounds below this one.")
     ] = None,
@@ -29,26 +23,21 @@ def prune_rounds(
     is_confirmed: Annotated[
         bool, typer.Option("--yes", help="Remove them. Without it, the command only says what it would do.")
     ] = False,
-    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
-    as_json: JsonOption = False,
 ) -> None:
     """Remove old rounds from every peer, for good."""
     if (before_round is None) == (keep_count is None):
         raise ConfigurationError("give either --before or --keep")
-    client = AdminClient.from_peer_directory(peer_directory)
-    admin, ledger = open_admin_directory(admin_directory, peer_directory), client.get_ledger()
+    ledger = command.ledger
     first_round = ledger.roster.pruned_round_count
     oldest_round = choose_oldest_round(ledger, before_round, keep_count)
     round_count, committed_round = oldest_round - first_round, None
     if round_count and is_confirmed:
-        committed_round = commit_change(
-            client, admin, ledger, timeout=timeout, pruned_round_count=oldest_round
-        )
+        committed_round = command.commit_change(pruned_round_count=oldest_round)
     elif not round_count:
-        client.confirm_roster(ledger.roster.version)
+        command.client.confirm_roster(ledger.roster.version)
     subject = f"rounds {first_round} to {oldest_round - 1}"
     model_bytes = round_count * ledger.record.body.model.size
-    if as_json:
+    if command.as_json:
         print_json({"round": committed_round, "oldest_round": oldest_round, "round_count": round_count})
     elif not round_count:
         print(f"Nothing to prune: the oldest round is {first_round}.")

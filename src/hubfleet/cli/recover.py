@@ -96,11 +96,10 @@ def _run_recovery(
     enrolment = None
     try:
         draft = RecoveryDraft(client.freeze_survivors(order), rows, preview.recovery_status)
-        key_generations = {}
-        if added := draft.edit.added:
-            enrolment = Enrolment(admin, draft.parent, added, output_directory)
-            enrolment.write_directories([member for member in draft.members if member.id in added])
-            key_generations = dict.fromkeys(added, enrolment.key_generation)
+        if draft.edit.added:
+            enrolment = Enrolment(admin, draft.parent, draft.edit.added, output_directory)
+            enrolment.write_directories(draft.members)
+        key_generations = enrolment.key_generations if enrolment else {}
         client.install_recovery(draft.create_installation(order, admin.sign, key_generations))
     except BaseException:
         print_diagnostic("The recovery is unfinished, and survivors may be frozen. Run the command again.")

@@ -6,28 +6,21 @@ from typing import Annotated
 
 import typer
 
-from hubfleet.api.admin_client import AdminClient
-from hubfleet.cli.changes import (
-    DEFAULT_TIMEOUT_SECONDS,
-    AdminDirectoryOption,
-    TimeoutOption,
-    commit_change,
-    open_admin_directory,
-)
-from hubfleet.cli.common import JsonOption, PeerDirectoryOption, print_json, print_warning
+from hubfleet.cli.changes import ChangeCommand
+from hubfleet.cli.common import print_json, print_warning
 from hubfleet.cli.init import StatisticsOption, print_kinds, read_model_file
+from hubfleet.cli.option_groups import expand_option_groups
 from hubfleet.cli.roster_warnings import iterate_warnings
 from hubfleet.errors import ConfigurationError
-from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.replacement import ModelFormat, Replacement
 from hubfleet.model.files import decode_file, validate_model
 from hubfleet.model.header import extract_header, is_float_dtype
 from hubfleet.model.kinds import read_declaration, resolve_kinds
 
 
+@expand_option_groups
 def set_model(
-    peer_directory: PeerDirectoryOption,
-    admin_directory: AdminDirectoryOption,
+    command: ChangeCommand,
     source_round: Annotated[
         int | None, typer.Option("--round", min=0, metavar="ROUND", help="Go back to this round's model.")
     ] = None,
@@ -35,17 +28,13 @@ def set_model(
         Path | None, typer.Option("--file", metavar="FILE", help="A safetensors file, with any tensors.")
     ] = None,
     statistics: StatisticsOption = None,
-    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
-    as_json: JsonOption = False,
 ) -> None:
     """Make an earlier round or a file the next round's model. Updates for the current model are rejected."""
     if (source_round is None) == (path is None) or (statistics and not path):
         raise ConfigurationError("give either --round, or --file with any --statistics")
-    client = AdminClient.from_peer_directory(peer_directory)
-    admin = open_admin_directory(admin_directory, peer_directory)
+    client, genesis = command.client, command.admin.read_genesis()
     model = read_model_file(path) if path else client.get_model_file(source_round or 0)
-    genesis = client.get_genesis()
-    ledger = Ledger.from_genesis(genesis)
+    ledger = command.ledger
     current = ledger.find_model_format(genesis)
     if source_round is None:
         model_format = _resolve_format(model, statistics or [], current)
@@ -53,11 +42,11 @@ def set_model(
         model_format = ledger.find_model_format(genesis, source_round)
     layout, sha256 = model_format.create_layout(), hashlib.sha256(model).digest()
     replacement = Replacement(sha256, len(model), model_format, source_round)
-    round_number = commit_change(client, admin, ledger, timeout=timeout, model=model, replacement=replacement)
+    round_number = command.commit_change(model=model, replacement=replacement)
     for warning in iterate_warnings(ledger.roster, layout):
         if model_format != current:
             print_warning(warning)
-    if as_json:
+    if command.as_json:
         print_json({"round": round_number, "model_hash": sha256.hex(), "source_round": source_round})
         return
     print(

@@ -1,61 +1,29 @@
 """Commits the edit of a members command, writes the directories of new peers, and prints the result."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
-from typing import Any, Self
+from typing import Annotated, Any
 
-from hubfleet.api.admin_client import AdminClient
-from hubfleet.cli.changes import (
-    commit_change,
-    open_admin_directory,
-)
-from hubfleet.cli.common import (
-    print_diagnostic,
-    print_json,
-    print_warning,
-)
+import typer
+
+from hubfleet.cli.changes import ChangeCommand
+from hubfleet.cli.common import print_diagnostic, print_json, print_warning
 from hubfleet.cli.roster_warnings import iterate_nat_warnings, iterate_warnings
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.errors import ChangeRefusedError, InvalidSignatureError
-from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.round_ranges import parse_ranges
-from hubfleet.provisioning.admin import AdminDirectory
 from hubfleet.provisioning.enrolment import Enrolment
 from hubfleet.provisioning.roster_edit import RosterEdit
 
 
-@dataclass(frozen=True)
-class RosterOperation:
-    client: AdminClient
-    admin: AdminDirectory
-    ledger: Ledger
-    edit: RosterEdit
-    timeout: float
-    as_json: bool
-    accepted_loss: dict[str, Any] = field(default_factory=dict)
-    """Fields of Change."""
+class RosterCommand(ChangeCommand):
+    @cached_property
+    def edit(self) -> RosterEdit:
+        return RosterEdit(self.ledger.roster)
 
-    @classmethod
-    def start(cls, peer_directory: Path, admin_directory: Path, timeout: float, as_json: bool) -> Self:
-        client = AdminClient.from_peer_directory(peer_directory)
-        admin, ledger = open_admin_directory(admin_directory, peer_directory), client.get_ledger()
-        return cls(client, admin, ledger, RosterEdit(ledger.roster), timeout, as_json)
-
-    def accept_loss(self, rounds: str | None, owner_names: str | None) -> None:
-        """Take the values of --accept-round-loss and --accept-update-loss. Raises ConfigurationError."""
-        if rounds is not None:
-            try:
-                self.accepted_loss["abandoned_rounds"] = tuple(parse_ranges(rounds))
-            except ValueError as error:
-                raise ConfigurationError(f"--accept-round-loss: {error}") from None
-        if owner_names is not None:
-            names, members = set(owner_names.split(",")), self.ledger.roster.all_by_id.values()
-            if unknown_names := names - {member.name for member in members}:
-                raise ConfigurationError(f"--accept-update-loss: no peer is named {min(unknown_names)!r}")
-            owners = tuple(member.id for member in members if member.name in names)
-            self.accepted_loss["abandoned_update_owners"] = owners
-
-    def commit(self, output_directory: Path | None = None, skips_drain: bool = False) -> None:
+    def commit_edit(self, output_directory: Path | None = None, **fields: Any) -> None:
+        """fields has further arguments of commit_change."""
         edit = self.edit
         members, settings = edit.build_members(), edit.get_changed_settings()
         sites = edit.find_changed_outbound_only_sites()
@@ -63,23 +31,15 @@ class RosterOperation:
             self.client.confirm_roster(self.ledger.roster.version)
             self._print_result(None, [], [])
             return
-        fields: dict[str, Any] = {"members": members, "removed": tuple(edit.removed), "settings": settings}
-        fields |= {"outbound_only_sites": sites, **self.accepted_loss}
+        fields |= {"members": members, "removed": tuple(edit.removed), "settings": settings}
         enrolment = None
         if edit.added:
             output_directory = output_directory or self.admin.default_output_directory
             enrolment = Enrolment(self.admin, self.ledger, edit.added, output_directory)
-            enrolment.write_directories([member for member in members if member.id in edit.added])
-            fields["key_generations"] = dict.fromkeys(edit.added, enrolment.key_generation)
+            enrolment.write_directories(members)
+            fields["key_generations"] = enrolment.key_generations
         try:
-            round_number = commit_change(
-                self.client,
-                self.admin,
-                self.ledger,
-                timeout=self.timeout,
-                skips_drain=skips_drain,
-                **fields,
-            )
+            round_number = self.commit_change(outbound_only_sites=sites, **fields)
         except BaseException as error:
             if enrolment and isinstance(
                 error, ChangeRefusedError | InvalidSignatureError | ConfigurationError
@@ -129,3 +89,35 @@ class RosterOperation:
             print(f"Round {round_number} committed roster version {version}: {', '.join(effects)}.")
             for path in directories:
                 print(f"Copy {path} to its box and start it with `hubfleet run`.")
+
+
+@dataclass
+class RemovalCommand(RosterCommand):
+    skip_hand_over: Annotated[
+        bool,
+        typer.Option("--skip-hand-over", help="Treat the leaving peers as unreachable, without a wait."),
+    ] = False
+    accept_round_loss: Annotated[
+        str | None,
+        typer.Option(metavar="ROUNDS", help="Accept losing the rounds that a refusal named, as in 1-3,7."),
+    ] = None
+    accept_update_loss: Annotated[
+        str | None,
+        typer.Option(metavar="NAMES", help="Accept losing the updates of the peers that a refusal named."),
+    ] = None
+
+    def commit_removal(self, output_directory: Path | None = None) -> None:
+        try:
+            rounds = () if self.accept_round_loss is None else tuple(parse_ranges(self.accept_round_loss))
+        except ValueError as error:
+            raise ConfigurationError(f"--accept-round-loss: {error}") from None
+        names = set(() if self.accept_update_loss is None else self.accept_update_loss.split(","))
+        members = self.ledger.roster.all_by_id.values()
+        if unknown_names := names - {member.name for member in members}:
+            raise ConfigurationError(f"--accept-update-loss: no peer is named {min(unknown_names)!r}")
+        self.commit_edit(
+            output_directory,
+            skips_drain=self.skip_hand_over,
+            abandoned_rounds=rounds,
+            abandoned_update_owners=tuple(member.id for member in members if member.name in names),
+        )

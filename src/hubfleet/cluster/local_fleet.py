@@ -13,7 +13,7 @@ from hubfleet.cluster.ports import LOOPBACK_HOST, reclaim_ports, reserve_ports
 from hubfleet.cluster.resources import check_resources
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.roster import MIN_QUORUM_SIZE, Acknowledgement, Precision, Settings
-from hubfleet.provisioning.fleet import create_fleet
+from hubfleet.provisioning.fleet import create_fleet, replace_settings
 from hubfleet.provisioning.inventory import InventoryRow
 from hubfleet.provisioning.peer_directory import PeerDirectory
 from hubfleet.training.loader import create_initial_model, validate_trainer_spec
@@ -36,6 +36,7 @@ class FleetOptions(msgspec.Struct, frozen=True):
     collect_timeout: float = Settings().collect_timeout
     heartbeat_interval: float = Settings().heartbeat_interval
     hub_count: int | None = None
+    max_staleness: int = Settings().max_staleness
     update_limits: bool = True
     acknowledgement: Acknowledgement = Acknowledgement.SITE
     max_update_norm: float = 0.0
@@ -113,23 +114,8 @@ def _provision_fleet(directory: Path, given_options: Mapping[str, Any], resource
         for _ in range(site_size):
             name = f"peer{len(rows):0{len(str(options.peers - 1))}}"
             rows.append(InventoryRow(name, f"yard{site_index:03}", next(addresses), next(addresses)))
-    settings = Settings(
-        round_period=options.round_period,
-        collect_timeout=options.collect_timeout,
-        hub_count=options.hub_count,
-        heartbeat_interval=options.heartbeat_interval,
-        update_limits=options.update_limits,
-        acknowledgement=options.acknowledgement,
-        precision=options.precision,
-        max_update_norm=options.max_update_norm or msgspec.UNSET,
-        keep_rounds=options.keep_rounds or msgspec.UNSET,
-        keep_every=options.keep_every or msgspec.UNSET,
-        server_learning_rate=msgspec.UNSET
-        if options.server_learning_rate == 1
-        else options.server_learning_rate,
-        server_momentum=options.server_momentum or msgspec.UNSET,
-    )
-    create_fleet(rows, model, settings, directory)
+    values = {name: getattr(options, name) for name in Settings.__struct_fields__}
+    create_fleet(rows, model, replace_settings(Settings(), values), directory)
     (directory / OPTIONS_FILE_NAME).write_bytes(msgspec.json.format(msgspec.json.encode(options)) + b"\n")
     paths_by_name = {row.name: directory / "peers" / row.name for row in rows}
     return LocalFleet(directory, options, paths_by_name, is_resumed=False)

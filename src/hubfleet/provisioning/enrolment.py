@@ -36,8 +36,8 @@ class Enrolment:
         self, admin: AdminDirectory, ledger: Ledger, rows: Mapping[int, InventoryRow], output_directory: Path
     ) -> None:
         """rows describes each new member, by id. Raises ConfigurationError if a directory is in the way."""
-        self.key_generation = choose_key_generation()
-        """It locks out a directory that an earlier, failed change issued for the same id."""
+        self.key_generations = dict.fromkeys(rows, choose_key_generation())
+        """For the change. Each locks out a directory that an earlier, failed change issued for the same id."""
         self.pending_directory = output_directory
         self._admin = admin
         self._ledger = ledger
@@ -101,8 +101,9 @@ class Enrolment:
         return msgspec.structs.replace(config, trainer_settings=former.trainer_settings) if former else config
 
     def write_directories(self, members: Sequence[Member]) -> None:
-        """Issue the directories under pending_directory. members are the new entries of the roster."""
-        checkpoint = msgspec.structs.replace(self._ledger.to_checkpoint(), joining=tuple(members))
+        """Issue the directories under pending_directory. members includes the new entries of the roster."""
+        joining = tuple(member for member in members if member.id in self.key_generations)
+        checkpoint = msgspec.structs.replace(self._ledger.to_checkpoint(), joining=joining)
         genesis = msgspec.structs.replace(self._admin.read_genesis(), checkpoint=checkpoint)
         self._output_directory.mkdir(parents=True, exist_ok=True)
         self.pending_directory = Path(tempfile.mkdtemp(prefix=".pending-", dir=self._output_directory))
@@ -112,8 +113,8 @@ class Enrolment:
             genesis_path = self.pending_directory / ".genesis"
             write_file(genesis_path, msgspec.msgpack.encode(genesis), IMMUTABLE_MODE)
             for config in self._configs:
-                path = self.pending_directory / config.name
-                self._admin.issue_peer_directory(path, config, self.key_generation, genesis_path)
+                path, generation = self.pending_directory / config.name, self.key_generations[config.peer_id]
+                self._admin.issue_peer_directory(path, config, generation, genesis_path)
             genesis_path.unlink()
             for path in (*list_tree(self.pending_directory), *list_ancestors(self.pending_directory)):
                 sync_path(path)

@@ -6,7 +6,7 @@ import os
 import secrets
 import shutil
 import time
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -56,6 +56,13 @@ def create_fleet(
     except OSError as error:
         raise ConfigurationError(f"cannot write the fleet to {output_directory}: {error}") from error
     return kinds
+
+
+def replace_settings(settings: Settings, values: Mapping[str, object]) -> Settings:
+    """Return settings with values. 0 restores the default of a setting that has no value by default."""
+    optional_names = "hub_count", "max_update_norm", "keep_rounds", "keep_every", "server_momentum"
+    defaults = {name: getattr(Settings(), name) for name in optional_names if values.get(name) == 0}
+    return msgspec.structs.replace(settings, **{**values, **defaults})
 
 
 def build_roster(rows: Sequence[InventoryRow], settings: Settings) -> Roster:

@@ -9,7 +9,7 @@ import msgspec
 
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.roster import MAX_PEER_ID, MIN_QUORUM_SIZE, Member, Roster, Settings
-from hubfleet.provisioning.fleet import build_roster
+from hubfleet.provisioning.fleet import build_roster, replace_settings
 from hubfleet.provisioning.validation import (
     RATE_COLUMNS,
     SITE_COLUMNS,
@@ -90,12 +90,7 @@ class RosterEdit:
         self._site_values[site].update({key: item for key, item in values.items() if item is not None})
 
     def update_settings(self, **values: object) -> None:
-        """None keeps a setting, and 0 restores the default of those that have no value by default."""
-        given = {name: value for name, value in values.items() if value is not None}
-        for name in ("hub_count", "max_update_norm", "keep_rounds", "keep_every", "server_momentum"):
-            if given.get(name) == 0:
-                given[name] = getattr(Settings(), name)
-        self.settings = msgspec.structs.replace(self.settings, **given)
+        self.settings = replace_settings(self.settings, values)
 
     def build_roster(self) -> Roster:
         """Return the validated members and settings after the edit."""
