@@ -57,9 +57,11 @@ class BatchBarrier:
         self._detector = detector
         context.messenger.serve(IsContributing, self._serve_probe)
 
-    def is_upload_within_period(self) -> bool:
-        seconds = max(self._transfers.get_stated_seconds(), self._transfers.estimate_site_seconds())
-        return seconds < self._context.settings.round_period
+    def has_uplink_room(self, pending_rounds: list[int]) -> bool:
+        """Return whether a training may start beside the own updates of pending_rounds, without delaying an upload."""
+        transfers = self._transfers
+        seconds = max(transfers.get_stated_seconds(), transfers.estimate_site_seconds())
+        return len(pending_rounds) <= (1 if seconds < self._context.settings.round_period else 0)
 
     def estimate_lead_seconds(self) -> float:
         """Return how long before the opening an own update must be acknowledged. An early close has no effect."""

@@ -585,9 +585,7 @@ class Peer:
             (context.peer_id, base_round)
         )
         barrier = self.components.batch_barrier
-        # Where an upload outlasts the period, a second one would share the uplink with it, and delay both.
-        max_pending_count = 1 if barrier.is_upload_within_period() else 0
-        if is_submitted or len(pending_rounds) > max_pending_count or context.roster.is_paused:
+        if is_submitted or not barrier.has_uplink_room(pending_rounds) or context.roster.is_paused:
             return math.inf
         lead_seconds = self.schedule.estimate_lead_seconds(settings) + barrier.estimate_lead_seconds()
         if lead_seconds >= settings.round_period:
