@@ -1,6 +1,8 @@
 """Cancellation of the task combinators."""
 
 import asyncio
+import gc
+import weakref
 from contextlib import suppress
 
 import pytest
@@ -48,3 +50,29 @@ def test_error_during_the_cleanup_of_a_cancelled_task_is_raised():
 
     with pytest.raises(ConnectionRefusedError):
         asyncio.run(run_with_cleanup())
+
+
+@pytest.mark.parametrize(
+    "run_both", [lambda *items: run_concurrently(items), run_until_first], ids=["concurrently", "until_first"]
+)
+@pytest.mark.parametrize("is_nested_call_cancelled", [False, True])
+def test_buffer_of_an_ended_task_is_freed_without_a_garbage_collection(run_both, is_nested_call_cancelled):
+    references = []
+
+    async def hold_buffer():
+        buffer = memoryview(bytes(8))
+        references.append(weakref.ref(buffer))
+        await (run_until_first(asyncio.sleep(60)) if is_nested_call_cancelled else raise_refusal())
+
+    async def is_buffer_freed():
+        with suppress(OSError):
+            await run_both(hold_buffer(), raise_refusal())
+        for _ in range(10):
+            await asyncio.sleep(0)
+        return references[0]() is None
+
+    gc.disable()
+    try:
+        assert asyncio.run(is_buffer_freed())
+    finally:
+        gc.enable()

@@ -64,8 +64,7 @@ async def run_concurrently(coroutines: Iterable[Coroutine[Any, Any, ResultT]]) -
             raise asyncio.CancelledError from None
         raise
     finally:
-        for task in tasks:
-            task.cancel()
+        _cancel_and_clear(tasks)
 
 
 async def collect_responses(
@@ -104,8 +103,14 @@ async def run_until_first(*coroutines: Coroutine[Any, Any, ResultT]) -> ResultT:
         await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
         return next(task for task in tasks if task.done()).result()
     finally:
-        for task in tasks:
-            task.cancel()
+        _cancel_and_clear(tasks)
+
+
+def _cancel_and_clear(tasks: list[asyncio.Task[ResultT]]) -> None:
+    """A task's exception refers to the frame that has tasks. That cycle would keep every buffer of their frames."""
+    for task in tasks:
+        task.cancel()
+    tasks.clear()
 
 
 class Signal:

@@ -160,7 +160,7 @@ class Channel:
             hard_deadline = progress_time + HARD_TIMEOUT_FACTOR * timeout
             remaining = min(max(self.received_time, progress_time) + timeout, hard_deadline) - loop.time()
             if remaining > 0.001:
-                timer = loop.call_later(remaining, check_timeout)
+                timer = loop.call_later(remaining, check_timeout)  # noqa: F821 (deleted after the timer)
             elif not (future := self._pending[request_id]).done():
                 future.set_exception(TimeoutError(f"peer {self.peer_id} did not answer in {timeout:.1f} s"))
                 self.has_timed_out = True
@@ -171,6 +171,7 @@ class Channel:
             body, response_payload = await self._pending[request_id]
         finally:
             timer.cancel()
+            del check_timeout  # It refers to itself, and that cycle would keep payload until a collection.
             self.pending_payload_bytes -= len(payload)
             self.pending_bulk_count -= request.has_bulk_response
             if self._pending.pop(request_id).cancelled() and len(payload):
