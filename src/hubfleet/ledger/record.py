@@ -199,7 +199,8 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True):
     """The digest of the Ancestry up to the parent (rule S11). Empty in round 0, and in store versions 1 and 2."""
     change: SignedChange | None = None
     settled_lists: SettledLists = ()
-    """SettledKeys.lists, only if change is a prune. They show which keys no deleted record has settled."""
+    """SettledKeys.lists after a prune, which show the keys that no deleted record has settled, or before a replacement
+    of the model, which show the keys that it closes. Empty in other records."""
     delta: ModelManifest | None = None
     """The vector whose sum with the parent model is model. Peers keep it only while the round spreads."""
     statistics_age: int = 0
