@@ -50,6 +50,8 @@ class Follower:
         """How many further rounds in a row may defer their batches for promise P5 without any failover."""
         self.dissemination_seconds: float | None = None
         """From the candidate to the commit of the latest followed round that changed the model or ran out of time."""
+        self.accept_seconds: float | None = None
+        """From the first heartbeat with a proposal to the latest commit, if this peer has followed that round."""
         self.highest_ballot_number = 0
         self.heard_peer_count = 0
         """The size of the latest finished liveness check, or of the one in progress if that is larger."""
@@ -64,7 +66,7 @@ class Follower:
         self._detector = detector
         self._round = context.ledger.round + 1
         self._failure_count = 0
-        self._candidate_time = math.inf
+        self._candidate_time = self._proposal_time = math.inf
         self._connected_time = self._pending_quorum_time = -math.inf
         self._liveness_check_end_time = -math.inf
         self._sequences: dict[object, int] = {}
@@ -210,7 +212,14 @@ class Follower:
             return
         self.highest_ballot_number = max(self.highest_ballot_number, heartbeat.ballot[0])
         if followed is None or followed.ballot != heartbeat.ballot:
-            if heartbeat.is_stepping_down or (followed and self.is_live and _outranks(followed, heartbeat)):
+            if heartbeat.is_stepping_down:
+                return
+            if followed and self.is_live and _outranks(followed, heartbeat):
+                # The challenger's timeout ends first, if it is nearer to the coordinator or to the first suspicion.
+                if channel and (delay := self.expiry_time - get_time()) < interval / 2:
+                    asyncio.get_running_loop().call_later(
+                        delay + 0.001, self._on_heartbeat, channel, heartbeat
+                    )
                 return
             if (
                 followed
@@ -241,6 +250,8 @@ class Follower:
             )
         ):
             self._candidate_time = self.heartbeat_time
+        if heartbeat.proposal:
+            self._proposal_time = min(self._proposal_time, self.heartbeat_time)
         if heartbeat.lost_peers is not None:
             self._links.search.lost_peers = decode_bitmap(heartbeat.lost_peers)
         self._links.search.is_every_member_heard = heartbeat.heard_peer_count == len(roster.members)
@@ -305,9 +316,11 @@ class Follower:
             self._liveness_check_end_time = now + context.settings.request_timeout
         else:
             self.open_time, self.commit_time = None, math.inf
+        is_followed = context.ledger.round == self._round and self._proposal_time <= now
+        self.accept_seconds = now - self._proposal_time if is_followed else None
         self._round = context.ledger.round + 1
         self.heartbeat, self.highest_ballot_number, self._failure_count = None, 0, 0
-        self._candidate_time = math.inf
+        self._candidate_time = self._proposal_time = math.inf
         self._sequences.clear()
         self._votes = VoteTally()
         self._tree.drop_unsent_messages()

@@ -12,7 +12,7 @@ from hubfleet.components import PeerComponents
 from hubfleet.consensus.messages import Heartbeat, HeartbeatResponse
 from hubfleet.coordinator.coordinator import Coordinator
 from hubfleet.coordinator.round import Outcome
-from hubfleet.ledger.bitmap import decode_bitmap
+from hubfleet.ledger.bitmap import decode_bitmap, has_bit
 from hubfleet.ledger.record import Update
 from hubfleet.membership.pending_change import ProposeChange
 from hubfleet.overlay.plan import Plan
@@ -75,7 +75,7 @@ class RoundDriver:
 
         def find_monitored() -> int | None:
             heartbeat, own_id = follower.live_heartbeat, self._context.peer_id
-            if not heartbeat or not heartbeat.has_quorum or heartbeat.coordinator == own_id:
+            if not heartbeat or not follower.has_quorum_contact() or heartbeat.coordinator == own_id:
                 return None
             is_monitor = own_id in heartbeat.hubs or own_id in self._list_successors(heartbeat)
             return heartbeat.coordinator if is_monitor else None
@@ -148,8 +148,10 @@ class RoundDriver:
             return successors.index(own_id)
         if own_id not in election.hubs:
             return None
+        # The election precedes the latest round, in which many of its hubs may have been lost.
+        hubs = sorted(election.hubs, key=lambda hub: not has_bit(self._context.ledger.expected_peers, hub))
         # A new attempt needs a few cycles before its top rank means anything.
-        rank = max(len(successors), election.attempt > 0) + list(election.hubs).index(own_id)
+        rank = max(len(successors), election.attempt > 0) + hubs.index(own_id)
         is_interior = self._components.elevator.is_interior(election)  # It may not have the result yet.
         return rank + SLOW_SITE_RANK_OFFSET * (
             is_faulty or is_interior or own_id not in self._context.roster.well_connected
