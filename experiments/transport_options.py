@@ -88,7 +88,9 @@ class ProtocolConnection(asyncio.BufferedProtocol):
     receive_buffer = memoryview(bytearray(2**16))
 
     def __init__(self, handler):
-        self.decoder = framing.FrameDecoder(lambda header, payload: handler.on_frame(self, header, payload))
+        self.decoder = framing.FrameDecoder(
+            lambda header, payload: handler.on_frame(self, header, payload), lambda greeting: None
+        )
         self.window = None
 
     def connection_made(self, transport):

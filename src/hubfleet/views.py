@@ -77,6 +77,9 @@ class StatusView(msgspec.Struct, frozen=True):
     pinned_round: int | None = None
     """The pin of this peer's site."""
     is_paused: bool = False
+    release: str | None = None
+    upgrade_error: str | None = None
+    """Why this peer has not switched to the release of a committed upgrade."""
 
 
 class HubFrequency(msgspec.Struct, frozen=True):

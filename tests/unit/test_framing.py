@@ -19,10 +19,10 @@ def encode_stream(frames):
     return encode_preamble() + b"".join(encoded)
 
 
-def decode_stream(stream, piece_sizes, use_window=False):
+def decode_stream(stream, piece_sizes, use_window=False, greetings=None):
     """Decode through one scratch buffer that is overwritten after each piece, as the transport's is."""
-    frames = []
-    decoder = FrameDecoder(lambda header, payload: frames.append((bytes(header), payload)))
+    frames, greetings = [], [] if greetings is None else greetings
+    decoder = FrameDecoder(lambda header, payload: frames.append((bytes(header), payload)), greetings.append)
     scratch = memoryview(bytearray(max(piece_sizes)))
     for size in itertools.cycle(piece_sizes):
         if not stream:
@@ -83,6 +83,22 @@ def test_oversized_frame_is_refused_before_allocation(sizes):
 def test_frame_at_the_limits_is_accepted():
     frames = [(b"h" * MAX_HEADER_BYTES, b"p" * MAX_PAYLOAD_BYTES)]
     assert decode_stream(encode_stream(frames), [2**20]) == frames
+
+
+@seeded
+@given(st.binary(max_size=700), piece_size_lists, st.booleans())
+def test_greeting_is_delivered_before_the_version_check(greeting, piece_sizes, use_window):
+    greetings, frame = [], encode_prefix(1, 0) + b"h"
+    stream = encode_preamble(greeting=greeting) + frame
+    assert decode_stream(stream, piece_sizes, use_window, greetings) == [(b"h", b"")]
+    with pytest.raises(FramingError, match="wire version 99"):
+        decode_stream(encode_preamble(99, greeting) + frame, piece_sizes, use_window, greetings)
+    assert greetings == [greeting] * 2
+
+
+def test_release_without_a_greeting_is_refused_after_its_version():
+    with pytest.raises(FramingError, match="wire version 7"):
+        decode_stream(b"HUBF\7\0\0\0", [100])
 
 
 def test_wrong_preamble_names_the_cause():

@@ -16,6 +16,7 @@ LAYERS = (
     ("service",),
     ("__init__",),
     ("api", "audit", "provisioning", "training"),
+    ("upgrade",),
     ("peer",),
     ("coordinator",),
     ("membership",),

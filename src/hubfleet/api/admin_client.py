@@ -1,5 +1,7 @@
 """The client of the routes behind an operator's commands."""
 
+import copy
+import math
 from collections.abc import Callable, Sequence
 
 import msgspec
@@ -18,6 +20,7 @@ from hubfleet.provisioning.renewal import Outcome, RenewCertificate
 from hubfleet.recovery.plan import FreezeOrder
 from hubfleet.recovery.status import Installation, RecoveryStatus
 from hubfleet.updates.expiry_log import Expiry
+from hubfleet.upgrade.survey import ReleaseReport
 from hubfleet.views import ChangeView, RosterView
 
 
@@ -30,6 +33,12 @@ class AdminClient(ProbingClient):
 
     def get_members(self) -> RosterView:
         return self._get_json("/v1/members", RosterView)
+
+    def get_releases(self) -> dict[str, ReleaseReport]:
+        """Return the report of each member that the peer reaches, by name."""
+        client = copy.copy(self)
+        client._request_timeout = math.inf  # Each box limits its own check.
+        return client._get_json("/v1/releases", dict[str, ReleaseReport])
 
     def list_expired_updates(self) -> list[Expiry]:
         return self._get_json("/v1/expired-updates", ExpiredUpdateList).updates

@@ -42,6 +42,7 @@ COMMANDS = {
     "audit": Command("audit", "audit_fleet", "Check a live fleet against its promises."),
     "members": Command("members", "group", "Show or change the roster and the round settings."),
     "certificates": Command("certificates", "group", "Renew the members' keys."),
+    "upgrade": Command("upgrade", "upgrade_fleet", "Switch every box to a release that is staged."),
     "prune": Command("prune", "prune_rounds", "Remove old rounds from every peer."),
     "restore-round": Command("restore", "restore_rounds", "Rebuild lost rounds from erasure-code symbols."),
     "recover": Command("recover", "recover_fleet", "Continue after a majority is lost."),

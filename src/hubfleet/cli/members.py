@@ -1,6 +1,7 @@
 """The members commands: show the roster, and change it with the admin key."""
 
 import dataclasses
+from collections import defaultdict
 from pathlib import Path
 from typing import Annotated, TypeAlias
 
@@ -13,6 +14,7 @@ from hubfleet.cli.common import (
     PEER_DIRECTORY_VARIABLE,
     JsonOption,
     PeerDirectoryOption,
+    escape_text,
     print_json,
     print_table,
     print_warning,
@@ -26,6 +28,7 @@ from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.provisioning.inventory import read_inventory
 from hubfleet.provisioning.validation import SITE_COLUMNS, InventoryRow
+from hubfleet.upgrade.survey import ReleaseReport
 
 FLAG_LABELS = {True: "yes", False: "no", None: None}
 
@@ -69,23 +72,29 @@ def _is_given(context: typer.Context, parameter_name: str) -> bool:
 def list_members(
     peer_directory: PeerDirectoryOption, site: SiteOption = None, as_json: JsonOption = False
 ) -> None:
-    """List the members, and whether each answered the latest round's liveness check."""
+    """List the members, whether each answered the latest round's liveness check, and their releases."""
     client = AdminClient.from_peer_directory(peer_directory)
     view = client.get_members()
     members = [member for member in view.members if site in (None, member.site)]
     if not members:
         raise ConfigurationError(f"no site is named {site!r}")
+    reports = defaultdict(ReleaseReport, client.get_releases())
     if as_json:
         for member in members:
-            print_json(member)
+            print_json(msgspec.structs.asdict(member) | msgspec.structs.asdict(reports[member.name]))
         return
     header = "NAME", "SITE", "ADDRESS", "UP_MBIT", "DOWN_MBIT", "OUTBOUND_ONLY", "PRESENT"
     rows = [
         (item.name, item.site, item.address, item.uplink_mbit, item.downlink_mbit,
-         FLAG_LABELS[item.outbound_only], FLAG_LABELS[item.is_present])
+         FLAG_LABELS[item.outbound_only], FLAG_LABELS[item.is_present], report.release,
+         ",".join(report.staged_releases) or None, report.trainer_version)
         for item in members
+        for report in [reports[item.name]]
     ]  # fmt: skip
-    print_table([header, *rows])
+    print_table([(*header, "RELEASE", "STAGED", "TRAINER"), *rows])
+    for item in members:
+        if error := reports[item.name].staging_error:
+            print_warning(escape_text(f"{item.name} has not staged {error}"))
     print(
         f"Roster version {view.roster_version} at round {view.round}: {len(view.members)} members, "
         f"quorum {view.quorum_size}."

@@ -76,6 +76,8 @@ class Condition(enum.IntEnum):
     FULL_DISK = 11
     BEHIND = 12
     OTHER_KINDS = 13
+    NOT_UPGRADED = 14
+    SEEN_NOT_UPGRADED = 15  # Reported by another peer, since this one may have another wire version.
     WRONG_RESULT = 16  # From HeartbeatResponse.faulty_peers.
 
 

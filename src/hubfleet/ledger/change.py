@@ -71,6 +71,8 @@ class Change(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fie
     signer: bytes = b""
     """The one of Roster.signing_keys that has signed this change. Empty for the admin key."""
     replacement: Replacement | None = None
+    upgrade: bytes = b""
+    """The order of `hubfleet upgrade`, in the format of upgrade/proof.py."""
     outbound_only_sites: tuple[str, ...] | None = None
     """Replaces Roster.outbound_only_sites."""
 

@@ -95,6 +95,11 @@ class Peer:
         """For StatusView. The TrainingRunner sets it."""
         self.trainer_error: str | None = None
         """The last failure of the trainer, until a round succeeds. The TrainingRunner sets it."""
+        self.trainer_version: str | None = None
+        self.release: str | None = None
+        self.upgrade_error: str | None = None
+        self.get_outdated_peers: Callable[[], dict[int, str]] = dict
+        """The UpgradeSwitch sets these three."""
         self.acknowledgement_callbacks: list[Callable[[str, float], None]] = []
         """Called with the id of each acknowledged update and the time of its submit_update call."""
         self._is_started = False
@@ -282,6 +287,8 @@ class Peer:
             served_round=self._publisher.published.round if self._publisher.published else None,
             pinned_round=self._publisher.pinned_round,
             is_paused=context.roster.is_paused,
+            release=self.release,
+            upgrade_error=self.upgrade_error,
         )
 
     def get_overlay(self) -> OverlayView:

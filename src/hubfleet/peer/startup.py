@@ -40,8 +40,7 @@ async def open_store(
     if (damage := await _find_damage(components)) and state.fence is None:
         state.set_fence(damage)
         must_save = True
-    if state.loaded_version < STORE_VERSION:
-        await _check_migration(components)
+    await check_migration(components)
     components.store.model_lost_callbacks.append(components.catch_up.on_model_lost)
     # The state file names the held round, so the files of that round must be durable first.
     await state.retry_disk_operation(lambda: _sync_store(components, sync_files))
@@ -138,9 +137,11 @@ async def _find_damage(components: PeerComponents) -> str | None:
     return damage
 
 
-async def _check_migration(components: PeerComponents) -> None:
+async def check_migration(components: PeerComponents) -> None:
     """Raise StoreFormatError, before the state file is migrated, if _replay_records would fail afterwards."""
     ledger, state = components.context.ledger, components.state
+    if state.loaded_version == STORE_VERSION:
+        return
     with state.refuse_failed_migration():
         if record := state.acceptor.decode_voted_record():
             ledger.advance(Commit(record, 0))

@@ -8,7 +8,7 @@ import socket
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import AsyncExitStack, contextmanager
+from contextlib import AsyncExitStack, closing, contextmanager
 from pathlib import Path
 from typing import Any, Protocol
 
@@ -23,8 +23,10 @@ from hubfleet.api.server import serve_api
 from hubfleet.context import RestartRequiredError
 from hubfleet.dissemination.latest_model import LATEST_MODEL_PATH
 from hubfleet.errors import ConfigurationError
+from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.peer.peer import Peer
+from hubfleet.peer.startup import check_migration
 from hubfleet.provisioning.key_store import open_keyring
 from hubfleet.provisioning.peer_directory import PeerDirectory
 from hubfleet.runtime.shared_stderr import shared_stderr
@@ -34,13 +36,17 @@ from hubfleet.service.events import EventLogger
 from hubfleet.service.limits import limit_blas_threads, raise_file_limit, tune_allocator
 from hubfleet.service.logs import configure_logging
 from hubfleet.service.memory import count_transfer_slots, list_memory_limits
+from hubfleet.service.releases import LocalInstallation
 from hubfleet.service.signals import run_until_signal
 from hubfleet.service.update_tracker import UpdateTracker
 from hubfleet.storage.local_disk import LocalDisk
 from hubfleet.training.loader import validate_trainer_spec
 from hubfleet.training.runner import TrainingRunner
 from hubfleet.transport.address import parse_address
+from hubfleet.transport.keyring import Keyring
 from hubfleet.transport.tls import TlsNetwork
+from hubfleet.upgrade.survey import ReleaseSurvey
+from hubfleet.upgrade.switch import SwitchRequiredError, UpgradeSwitch
 
 logger = logging.getLogger(__name__)
 
@@ -65,10 +71,12 @@ def run_peer(
     trainer_settings: Mapping[str, Any] | None = None,
     observer: PeerObserver | None = None,
     log_level: str = "INFO",
+    releases_directory: Path | None = None,
 ) -> None:
     """Run a peer until SIGTERM or SIGINT. An exception in any of its tasks stops it and is raised.
 
-    trainer_settings overrides keys of the [trainer] table in peer.toml.
+    trainer_settings overrides keys of the [trainer] table in peer.toml. An upgrade replaces the process by
+    `hubfleet run` of the new release, which has neither trainer_settings nor observer.
     """
     directory = PeerDirectory(peer_directory)
     configure_logging(directory.config.name, log_level)
@@ -78,19 +86,80 @@ def run_peer(
     if trainer_spec is not None:
         validate_trainer_spec(trainer_spec)
     settings = {**directory.config.trainer_settings, **(trainer_settings or {})}
+    arguments = [str(directory.path.absolute()), f"--log-level={log_level.lower()}"]
+    arguments += [f"--trainer={trainer_spec}"] if trainer_spec else []
+    installation = LocalInstallation(releases_directory or directory.path / "releases", arguments)
     with directory.lock(), _create_shutdown_timer() as start_timer:
         start_ledger = None
         while True:
             try:
                 serving = _serve_peer(
-                    directory, LocalDisk(directory.data_path), trainer_spec, settings, observer, start_ledger
+                    directory,
+                    LocalDisk(directory.data_path),
+                    trainer_spec,
+                    settings,
+                    observer,
+                    start_ledger,
+                    installation,
                 )
                 uvloop.run(run_until_signal(serving, start_timer))
                 break
             except RestartRequiredError as error:
                 logger.warning("restarting: %s", error)
                 start_ledger = error.start_ledger
+            except SwitchRequiredError as error:
+                logger.warning("%s", error)
+                installation.execute_release(error.release)
     logger.info("stopped")
+
+
+def check_peer(peer_directory: Path, trainer_spec: str | None) -> None:
+    """Raise ConfigurationError if run_peer would. This only reads, so the peer may be running."""
+    directory = PeerDirectory(peer_directory)
+    if trainer_spec is not None:
+        validate_trainer_spec(trainer_spec)
+
+    async def read_store() -> None:
+        with closing(LocalDisk(directory.data_path)) as disk:
+            peer = _create_peer(
+                directory,
+                _create_network(directory),
+                disk,
+                directory.read_keyring(),
+                directory.read_genesis(),
+            )
+            await peer.components.state.load()
+            await peer.components.store.load()
+            await check_migration(peer.components)
+
+    uvloop.run(read_store())
+
+
+def _create_network(directory: PeerDirectory) -> TlsNetwork:
+    credential_paths = directory.ca_path, directory.certificate_path, directory.key_path
+    return TlsNetwork(directory.config.listen_address, *credential_paths)
+
+
+def _create_peer(
+    directory: PeerDirectory,
+    network: TlsNetwork,
+    disk: LocalDisk,
+    keyring: Keyring,
+    genesis: Genesis,
+    start_ledger: Ledger | None = None,
+) -> Peer:
+    return Peer(
+        directory.config.peer_id,
+        genesis,
+        directory.read_initial_model,
+        network,
+        disk,
+        random.Random(),
+        keyring,
+        time.time,
+        directory.sync_files,
+        start_ledger,
+    )
 
 
 @contextmanager
@@ -123,27 +192,18 @@ async def _serve_peer(
     trainer_settings: Mapping[str, Any],
     observer: PeerObserver | None,
     start_ledger: Ledger | None,
+    installation: LocalInstallation,
 ) -> None:
     """Closes disk. No file is read on the event loop, which must handle a stop signal if the disk hangs."""
     config = directory.config
     async with AsyncExitStack() as resources:
         resources.callback(disk.close)
         keyring = await disk.run(lambda: open_keyring(directory))
-        credential_paths = directory.ca_path, directory.certificate_path, directory.key_path
-        network = await disk.run(lambda: TlsNetwork(config.listen_address, *credential_paths))
+        network = await disk.run(lambda: _create_network(directory))
         resources.callback(network.close)
-        peer = Peer(
-            config.peer_id,
-            await disk.run(directory.read_genesis),
-            directory.read_initial_model,
-            network,
-            disk,
-            random.Random(),
-            keyring,
-            time.time,
-            directory.sync_files,
-            start_ledger,
-        )
+        genesis = await disk.run(directory.read_genesis)
+        peer = _create_peer(directory, network, disk, keyring, genesis, start_ledger)
+        switch = UpgradeSwitch(peer, network, installation)
         # A box that lacks an address of peer.toml may have changed it, or be the wrong box for a new directory.
         is_new = not await disk.run((directory.data_path / LATEST_MODEL_PATH).exists)
         network.may_lack_address = None if is_new else lambda: _is_original_store(peer)
@@ -163,7 +223,7 @@ async def _serve_peer(
         update_tracker, event_logger = UpdateTracker(peer, metrics), EventLogger(peer, monitor)
         routes = Routes(peer, metrics.registry, transfer_count).list_definitions()
         routes += list_monitoring_routes(monitor)
-        routes += MemberRoutes(peer).list_definitions()
+        routes += MemberRoutes(peer, ReleaseSurvey(peer, installation)).list_definitions()
         metrics.registry.register(certificates)
         token = await disk.run(directory.read_token)
         api = serve_api(routes, token, *parse_address(config.api_address), requires_local_address=is_new)
@@ -177,7 +237,8 @@ async def _serve_peer(
         logger.info(
             "started", extra={"listen_address": config.listen_address, "api_address": config.api_address}
         )
-        coroutines = [peer.run(), monitor.run(), update_tracker.run(), event_logger.run(), certificates.run()]
+        coroutines = [switch.run_peer(), monitor.run(), update_tracker.run(), event_logger.run()]
+        coroutines.append(certificates.run())
         if runner:
             coroutines.append(runner.run())
         if observer:

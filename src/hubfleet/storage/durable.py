@@ -32,6 +32,10 @@ class StoreFormatError(ConfigurationError, ValueError):
     """Stored bytes are intact, but this release cannot interpret them, so they must not be discarded."""
 
 
+class NewerStoreError(ConfigurationError):
+    """A later release has written the file."""
+
+
 def is_damage(error: OSError) -> bool:
     """Tell lost data from a failure that says nothing about the file, such as EMFILE, ENOMEM or EACCES."""
     return isinstance(error, CorruptionError) or error.errno in _DAMAGE_ERRORS
@@ -48,7 +52,7 @@ def decode_with_checksum(data: bytes, value_type: type[ValueT]) -> ValueT:
     if not body or compute_digest(body) != data[:DIGEST_SIZE]:
         raise CorruptionError("checksum mismatch")
     if not MIN_STORE_VERSION <= body[0] <= STORE_VERSION:
-        raise ConfigurationError(
+        raise (NewerStoreError if body[0] > STORE_VERSION else ConfigurationError)(
             f"the store has version {body[0]}, and this release reads versions "
             f"{MIN_STORE_VERSION} to {STORE_VERSION}"
         )

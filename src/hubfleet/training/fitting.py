@@ -36,6 +36,8 @@ class LocalUpdate:
 class Executor(Protocol):
     """Runs a trainer outside the event loop."""
 
+    version: str
+    """Of the latest trainer. Empty for a built-in one."""
     warning: str | None
     """How the latest trainer contradicts the statistics and tied tensors of the fleet."""
 

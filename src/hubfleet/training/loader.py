@@ -3,14 +3,17 @@
 A user's module is imported only in child processes, never in a peer or in the launcher that forks peers.
 """
 
+import hashlib
 import importlib
 import importlib.machinery
+import importlib.metadata
 import importlib.util
 import os
 import subprocess
 import sys
 import tempfile
 from collections.abc import Mapping
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, cast
 
@@ -70,6 +73,19 @@ def load_trainer(spec: str, name: str, site: str, settings: Mapping[str, Any]) -
     if not callable(getattr(trainer, "fit", None)):
         raise ConfigurationError(f"{spec} returned a {type(trainer).__name__}, which has no fit method")
     return cast(Trainer, trainer)
+
+
+def get_trainer_version(spec: str) -> str:
+    """Return the __version__ of the loaded package of spec, that of its distribution, or its module's SHA-256."""
+    module_name = spec.partition(":")[0]
+    package = module_name.partition(".")[0]
+    with suppress(AttributeError, KeyError):
+        return str(sys.modules[package].__version__)
+    with suppress(KeyError):
+        return importlib.metadata.version(importlib.metadata.packages_distributions()[package][0])
+    with suppress(AttributeError, KeyError, OSError):
+        return hashlib.sha256(Path(str(sys.modules[module_name].__file__)).read_bytes()).hexdigest()[:8]
+    return ""
 
 
 def build_child_command(module_name: str, *arguments: str | int) -> list[str]:

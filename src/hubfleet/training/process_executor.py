@@ -176,6 +176,7 @@ class ProcessExecutor:
         self._start_message = messages.Start(
             trainer_spec, name, site, tomli_w.dumps(settings), layout.header, layout.kinds
         )
+        self.version = ""
         self.warning: str | None = None
         self._layout = layout
         self._worker: _Worker | None = None
@@ -212,7 +213,7 @@ class ProcessExecutor:
                 reply = await self._worker.request(self._start_message)
                 if not isinstance(reply, messages.Ready):
                     raise _create_reply_error(reply)
-                self.warning = reply.warning
+                self.version, self.warning = reply.version, reply.warning
         return self._worker
 
     def _create_worker(self) -> _Worker:

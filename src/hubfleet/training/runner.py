@@ -42,6 +42,7 @@ class TrainingRunner:
         """
         validate_trainer_spec(trainer_spec)
         self._peer = peer
+        self._trainer_spec = peer.trainer_version = trainer_spec
         self._name = name
         self._site = site
         self._on_submit = on_submit
@@ -74,6 +75,7 @@ class TrainingRunner:
             if (warning := self._executor.warning) and warning != self._peer.trainer_warning:
                 _logger.warning("%s", warning)
             self._peer.trainer_warning = warning
+            self._peer.trainer_version = f"{self._trainer_spec} {self._executor.version}".rstrip()
             await asyncio.sleep(SUPERVISION_INTERVAL_SECONDS)
 
     async def _train_rounds(self) -> None:

@@ -16,6 +16,7 @@ class ThreadExecutor:
     def __init__(self, create_trainer: Callable[[], Trainer], layout: Layout) -> None:
         self._create_trainer = create_trainer
         self._layout = layout
+        self.version = ""
         self.warning: str | None = None
         self._trainer: Trainer | None = None
 

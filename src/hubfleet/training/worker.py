@@ -17,7 +17,7 @@ from hubfleet.errors import InvalidUpdateError
 from hubfleet.model.kinds import describe_contradiction
 from hubfleet.model.layout import Layout
 from hubfleet.training.fitting import compute_update, copy_model, describe_error
-from hubfleet.training.loader import load_trainer
+from hubfleet.training.loader import get_trainer_version, load_trainer
 from hubfleet.training.worker_messages import LENGTH_SIZE, Failed, Fit, Fitted, Ready, Start, encode_message
 
 
@@ -58,7 +58,7 @@ def _serve_requests(connection: socket.socket, model_fd: int, vector_fd: int) ->
     trainer = load_trainer(start.trainer_spec, start.name, start.site, tomllib.loads(start.settings_toml))
     kinds = trainer.get_tensor_kinds() if hasattr(trainer, "get_tensor_kinds") else None
     warning = kinds and describe_contradiction(kinds, start.kinds, layout.tensor_ranges)
-    connection.sendall(encode_message(Ready(warning)))
+    connection.sendall(encode_message(Ready(get_trainer_version(start.trainer_spec), warning)))
     while message := read_message():
         context = msgspec.msgpack.decode(message, type=Fit).context
         private_model = model if getattr(trainer, "accepts_shared_weights", False) else copy_model(model)

@@ -30,6 +30,7 @@ class Fit(msgspec.Struct, tag=True):
 
 
 class Ready(msgspec.Struct, tag=True):
+    version: str
     warning: str | None = None
     """How the trainer contradicts Start.kinds."""
 

@@ -1,10 +1,11 @@
 """The byte stream of one direction of a connection. Pure: no sockets and no clock.
 
     stream   = preamble frame*
-    preamble = "HUBF" version:u32
+    preamble = "HUBF" version:u32 greeting_size:u16 greeting
     frame    = header_size:u32 payload_size:u32 header payload
 
-Integers are little-endian. The preamble's format is fixed, so any release can log the remote version.
+Integers are little-endian. The preamble's format is fixed, and its greeting is handled before its version is
+checked, so any two releases exchange the proof of an upgrade (upgrade/proof.py).
 """
 
 import struct
@@ -15,6 +16,7 @@ from hubfleet.transport.network import MAX_HEADER_BYTES, MAX_PAYLOAD_BYTES, WIRE
 
 _MAGIC = b"HUBF"
 _PREAMBLE = struct.Struct("<4sI")
+_FIRST_GREETING_VERSION = 9
 _PREFIX = struct.Struct("<II")
 PREFIX_SIZE = _PREFIX.size
 
@@ -32,8 +34,8 @@ class WireVersionError(FramingError):
         self.version = version
 
 
-def encode_preamble(version: int = WIRE_VERSION) -> bytes:
-    return _PREAMBLE.pack(_MAGIC, version)
+def encode_preamble(version: int = WIRE_VERSION, greeting: bytes = b"") -> bytes:
+    return _PREAMBLE.pack(_MAGIC, version) + len(greeting).to_bytes(2, "little") + greeting
 
 
 def encode_prefix(header_size: int, payload_size: int) -> bytes:
@@ -59,16 +61,17 @@ class FrameDecoder:
     directly through get_window and advance, to avoid a copy. An idle decoder holds no buffer.
     """
 
-    __slots__ = ("_field", "_field_size", "_filled", "_finish_field", "_header", "_on_frame", "_payload_size")
-
-    def __init__(self, on_frame: Callable[[Buffer, Buffer], None]) -> None:
+    def __init__(
+        self, on_frame: Callable[[Buffer, Buffer], None], on_greeting: Callable[[bytes], None]
+    ) -> None:
         self._on_frame = on_frame
+        self._on_greeting = on_greeting
         self._finish_field: Callable[[FrameDecoder, Buffer], None] = FrameDecoder._finish_preamble
         self._field_size = _PREAMBLE.size
         self._field: bytearray | None = None
         self._filled = 0
         self._header: Buffer = b""
-        self._payload_size = 0
+        self._payload_size = self._version = 0
 
     @property
     def is_in_frame(self) -> bool:
@@ -103,11 +106,22 @@ class FrameDecoder:
             self._finish_field(self, field)
 
     def _finish_preamble(self, field: Buffer) -> None:
-        magic, version = _PREAMBLE.unpack(field)
+        magic, self._version = _PREAMBLE.unpack(field)
         if magic != _MAGIC:
             raise FramingError(f"the stream starts with {magic!r}, not with the hubfleet preamble")
-        if version != WIRE_VERSION:
-            raise WireVersionError(version)
+        if self._version < _FIRST_GREETING_VERSION:
+            raise WireVersionError(self._version)
+        self._finish_field, self._field_size = FrameDecoder._finish_greeting_size, 2
+
+    def _finish_greeting_size(self, field: Buffer) -> None:
+        self._finish_field, self._field_size = FrameDecoder._finish_greeting, int.from_bytes(field, "little")
+        if not self._field_size:
+            self._finish_greeting(b"")
+
+    def _finish_greeting(self, field: Buffer) -> None:
+        self._on_greeting(bytes(field))
+        if self._version != WIRE_VERSION:
+            raise WireVersionError(self._version)
         self._finish_field, self._field_size = FrameDecoder._finish_prefix, PREFIX_SIZE
 
     def _finish_prefix(self, field: Buffer) -> None:

@@ -1,5 +1,6 @@
 """The network interface of a peer. Mutual TLS implements it in production, virtual links in simulation."""
 
+from collections.abc import Callable
 from typing import NamedTuple, Protocol
 
 from hubfleet.runtime.buffers import Buffer
@@ -72,6 +73,11 @@ class FrameHandler(Protocol):
 
 
 class Network(Protocol):
+    greeting: bytes
+    """Each end of a new connection sends it first, whatever the wire version of the other."""
+    on_greeting: Callable[[int, bytes], None]
+    """Receives the id and the greeting of the other end."""
+
     async def listen(self, handler: FrameHandler) -> None:
         """Start accepting connections. Called once, before any connect."""
 

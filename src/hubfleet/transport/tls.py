@@ -70,6 +70,8 @@ class TlsNetwork:
         """Decides whether listen binds an address that this machine lacks, instead of failing."""
         self.on_accept: Callable[[Connection], object] = lambda connection: None
         """Called for each inbound connection before its first frame, which may never arrive."""
+        self.greeting = b""
+        self.on_greeting: Callable[[int, bytes], None] = lambda peer_id, greeting: None
         self._listen_address = listen_address
         self._credential_paths = ca_path, certificate_path, key_path
         self.load_credentials()
@@ -332,9 +334,10 @@ class TlsNetwork:
             self._receive_buffer,
             connections.discard,
             self._record_other_version,
+            self.on_greeting,
         )
         connections.add(connection)
-        connection.start()
+        connection.start(self.greeting)
         return connection
 
     def _log_warning(self, message: str) -> None:

@@ -12,6 +12,7 @@ import struct
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.transport.congestion import has_long_queue, select_loss_based_algorithm, uses_bbr
@@ -53,6 +54,7 @@ class TlsConnection:
         receive_buffer: memoryview,
         on_release: Callable[["TlsConnection"], None],
         on_other_version: Callable[[int, WireVersionError], None],
+        on_greeting: Callable[[int, bytes], None],
     ) -> None:
         self.peer_id, self.key_generation, self.is_provisional = identity
         self._socket = tls_socket
@@ -64,7 +66,9 @@ class TlsConnection:
         self._on_release = on_release
         self._on_other_version = on_other_version
         self._loop = asyncio.get_running_loop()
-        self._decoder: FrameDecoder | None = FrameDecoder(self._deliver_frame)
+        self._decoder: FrameDecoder | None = FrameDecoder(
+            self._deliver_frame, partial(on_greeting, self.peer_id)
+        )
         self._send_queue: deque[Buffer] = deque()
         self._queued_bytes = self._acknowledged_bytes = self._received_bytes = 0
         self._drain_waiters: list[asyncio.Future[None]] = []
@@ -72,10 +76,10 @@ class TlsConnection:
         self._has_writer = False
         self._is_read_scheduled = False
 
-    def start(self) -> None:
+    def start(self, greeting: bytes) -> None:
         """Start reading, and send the preamble without waiting for the remote one."""
         self._loop.add_reader(self._descriptor, self._read_records)
-        self._enqueue(encode_preamble())
+        self._enqueue_record(encode_preamble(greeting=greeting))
         self._write_records()
 
     def send(self, header: bytes, payload: Buffer = b"") -> None:
@@ -94,10 +98,7 @@ class TlsConnection:
             self._uses_bbr = False
             select_loss_based_algorithm(self._socket)
         if frame_size <= TLS_RECORD_BYTES:
-            # With segmentation offload, a virtual link can treat one write as one packet.
-            frame, size = start + payload, _SMALL_RECORD_BYTES if self._has_small_packets else frame_size
-            for offset in range(0, frame_size, size):
-                self._enqueue(frame[offset : offset + size])
+            self._enqueue_record(start + payload)
         else:
             self._enqueue(start)
             if payload:
@@ -161,6 +162,12 @@ class TlsConnection:
     def _enqueue(self, data: Buffer) -> None:
         self._send_queue.append(data)
         self._queued_bytes += len(data)
+
+    def _enqueue_record(self, data: bytes) -> None:
+        """With segmentation offload, a virtual link can treat one write as one packet."""
+        size = _SMALL_RECORD_BYTES if self._has_small_packets else len(data)
+        for offset in range(0, len(data), size):
+            self._enqueue(data[offset : offset + size])
 
     def _write_records(self) -> None:
         """Write from the head of the queue. OpenSSL requires the same bytes again after a blocked write."""

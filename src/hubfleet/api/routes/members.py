@@ -25,6 +25,7 @@ from hubfleet.provisioning.renewal import MAX_BATCH_SIZE, Outcome, RenewalReply,
 from hubfleet.recovery.plan import FreezeOrder
 from hubfleet.recovery.status import Installation, collect_recovery_status, install_recovery
 from hubfleet.runtime.tasks import run_concurrently
+from hubfleet.upgrade.survey import ReleaseSurvey
 from hubfleet.views import MemberView, RosterView
 
 _MAX_CONCURRENT_CALLS = 64
@@ -40,13 +41,15 @@ def _parse_flag(query: Mapping[str, str], name: str) -> bool:
 
 
 class MemberRoutes:
-    def __init__(self, peer: Peer) -> None:
+    def __init__(self, peer: Peer, survey: ReleaseSurvey) -> None:
         self._peer = peer
+        self._survey = survey
         self._call_slots = asyncio.Semaphore(_MAX_CONCURRENT_CALLS)
 
     def list_definitions(self) -> list[web.RouteDef]:
         return [
             web.get("/v1/members", self.get_members),
+            web.get("/v1/releases", self.get_releases, allow_head=False),
             web.get("/v1/ledger", self.get_ledger),
             web.post("/v1/changes", self.submit_change),
             web.post("/v1/changes/model", self.add_model),
@@ -79,6 +82,13 @@ class MemberRoutes:
         ]
         return create_json_response(
             RosterView(ledger.round, roster.version, roster.quorum_size, roster.settings, members)
+        )
+
+    async def get_releases(self, request: web.Request) -> web.Response:
+        await self._peer.wait_for_start()
+        reports, roster = await self._survey.collect_reports(), self._peer.components.context.roster
+        return create_json_response(
+            {item.name: reports[item.id] for item in roster.members if item.id in reports}
         )
 
     async def get_ledger(self, request: web.Request) -> web.Response:

@@ -1,0 +1,126 @@
+"""Collects every box's releases by a flood and a convergecast, so that the asking peer dials nobody."""
+
+import asyncio
+import itertools
+
+import msgspec
+
+from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, has_bit, make_bitmap
+from hubfleet.ledger.roster import PeerId
+from hubfleet.overlay.convergecast import Convergecast
+from hubfleet.peer.peer import Peer
+from hubfleet.runtime.tasks import Signal
+from hubfleet.transport.channel import Channel, Message
+from hubfleet.upgrade.switch import Installation
+
+MAX_KNOWN_FLOOD_COUNT = 256
+MAX_TEXT_LENGTH = 200
+RESPONSE_DELAY_HEARTBEATS = 0.01
+
+
+class ReleaseReport(msgspec.Struct, frozen=True):
+    release: str | None = None
+    staged_releases: tuple[str, ...] = ()
+    staging_error: str | None = None
+    """Why an installed release is not staged."""
+    trainer_version: str | None = None
+    is_voter: bool = False
+
+
+class GetReleases(Message, frozen=True):
+    flood_id: tuple[int, int]
+    """The id of the survey, and the index of this flood."""
+    reported: bytes
+    """Bitmap of the peers whose reports have arrived."""
+
+
+class Releases(Message, frozen=True):
+    flood_id: tuple[int, int]
+    reports: dict[PeerId, ReleaseReport]
+    """Empty from a peer whose check is still running."""
+    outdated: dict[PeerId, str]
+    """UpgradeSwitch.get_outdated_peers. Such a peer may have no link to report on."""
+
+
+def _merge_responses(first: Releases, second: Releases) -> Releases:
+    return Releases(first.flood_id, first.reports | second.reports, first.outdated | second.outdated)
+
+
+class ReleaseSurvey:
+    def __init__(self, peer: Peer, installation: Installation) -> None:
+        self._peer = peer
+        self._context = context = peer.components.context
+        self._installation = installation
+        self._floods: dict[tuple[int, int], Convergecast[Releases]] = {}
+        self._check: asyncio.Task[dict[str, str | None]] | None = None
+        self._responses: dict[int, Releases] = {}
+        """The merged responses to each survey that this peer runs."""
+        self._received = Signal()
+        context.messenger.subscribe(GetReleases, self._on_request)
+        context.messenger.subscribe(Releases, self._on_response)
+
+    async def collect_reports(self) -> dict[int, ReleaseReport]:
+        """Flood once per heartbeat, until the live peers of the latest record have reported or nobody responds."""
+        context, survey_id = self._context, self._context.rng.getrandbits(63)
+        self._responses[survey_id] = Releases((survey_id, 0), {}, {})
+
+        def get_missing_peers() -> int:
+            return context.roster.bitmap & ~make_bitmap(self._responses[survey_id].reports)
+
+        try:
+            for index in itertools.count():
+                earlier, reported = self._responses[survey_id], context.roster.bitmap ^ get_missing_peers()
+                self._on_request(None, GetReleases((survey_id, index), encode_bitmap(reported)))
+                await self._received.wait_until(lambda: not get_missing_peers(), context.heartbeat_interval)
+                merged = self._responses[survey_id]
+                if merged is earlier or not get_missing_peers() & (
+                    context.ledger.expected_peers | 1 << context.peer_id
+                ):
+                    break
+        finally:
+            del self._responses[survey_id]
+        return {key: ReleaseReport(release) for key, release in merged.outdated.items()} | merged.reports
+
+    def _on_request(self, parent: Channel | None, request: GetReleases) -> None:
+        if request.flood_id in self._floods:
+            return
+        is_new_survey = all(survey_id != request.flood_id[0] for survey_id, _ in self._floods)
+        if self._check is None or (is_new_survey and self._check.done()):
+            self._check = self._context.tasks.spawn(self._check_releases())
+        convergecast = self._floods[request.flood_id] = Convergecast(_merge_responses, self._add_response)
+        convergecast.parent = parent
+        if len(self._floods) > MAX_KNOWN_FLOOD_COUNT:
+            del self._floods[next(iter(self._floods))]
+        self._peer.components.links.broadcast(request, skipped=parent)
+        if not has_bit(decode_bitmap(request.reported), self._context.peer_id):
+            self._context.tasks.spawn(self._send_report(request.flood_id, self._check))
+
+    async def _check_releases(self) -> dict[str, str | None]:
+        installation = self._installation
+        return {
+            str(item): await installation.check_release(item) for item in await installation.list_releases()
+        }
+
+    async def _send_report(
+        self, flood_id: tuple[int, int], check: asyncio.Task[dict[str, str | None]]
+    ) -> None:
+        peer, reports = self._peer, {}
+        if (await asyncio.wait([check], timeout=self._context.heartbeat_interval / 4))[0]:
+            errors = "; ".join(f"{release}: {error}" for release, error in check.result().items() if error)
+            reports[self._context.peer_id] = ReleaseReport(
+                peer.release,
+                tuple(release for release, error in check.result().items() if not error),
+                errors[:MAX_TEXT_LENGTH] or None,
+                peer.trainer_version and peer.trainer_version[:MAX_TEXT_LENGTH],
+                peer.components.catch_up.is_voter,
+            )
+        self._on_response(None, Releases(flood_id, reports, peer.get_outdated_peers()))
+
+    def _on_response(self, channel: Channel | None, response: Releases) -> None:
+        if convergecast := self._floods.get(response.flood_id):
+            convergecast.add(response, RESPONSE_DELAY_HEARTBEATS * self._context.heartbeat_interval)
+
+    def _add_response(self, response: Releases) -> None:
+        if merged := self._responses.get(survey_id := response.flood_id[0]):
+            self._responses[survey_id] = _merge_responses(merged, response)
+            self._received.notify()

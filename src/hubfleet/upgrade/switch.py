@@ -1,0 +1,151 @@
+"""Learns of a committed upgrade, passes its proof on, and ends the peer once the new release can take over.
+
+A peer keeps the proof with the highest release, whichever branch has committed it. No recovery undoes an upgrade,
+since a migrated store cannot go back, and peers of two wire versions could not tell each other of that recovery.
+spec/upgrade.pml checks these rules.
+"""
+
+import asyncio
+import logging
+from contextlib import suppress
+from functools import partial
+from typing import Protocol
+
+from hubfleet.peer.peer import Peer
+from hubfleet.runtime.tasks import Signal, get_time, run_concurrently
+from hubfleet.storage.durable import NewerStoreError, replace_file
+from hubfleet.transport.admission import Access
+from hubfleet.transport.network import Network
+from hubfleet.upgrade.proof import Proof, Release, decode_greeting, decode_release, encode_greeting
+
+logger = logging.getLogger(__name__)
+
+PROOF_PATH = "upgrade"
+RETRY_HEARTBEATS = 5
+OUTDATED_HEARTBEATS = 30
+"""How long get_outdated_peers lists a peer after its latest connection."""
+MAX_OUTDATED_COUNT = 8
+
+
+class Installation(Protocol):
+    """The releases on this box."""
+
+    running: Release
+
+    async def list_releases(self) -> list[Release]:
+        """Return the installed releases above running, in ascending order. They may be incomplete."""
+
+    async def check_release(self, release: Release) -> str | None:
+        """Return why release cannot take over this peer directory, or None if it is staged."""
+
+
+class SwitchRequiredError(Exception):
+    """Ends UpgradeSwitch.run_peer. The caller must replace the process by one of release."""
+
+    def __init__(self, release: Release) -> None:
+        super().__init__(f"switching to release {release}")
+        self.release = release
+
+
+class UpgradeSwitch:
+    def __init__(self, peer: Peer, network: Network, installation: Installation) -> None:
+        self.proof = Proof(b"")
+        self._peer = peer
+        self._context = context = peer.components.context
+        self._network = network
+        self._installation = installation
+        self._saved_release = self.proof.release
+        self._checked_version = 0
+        """The ledger's changes below this roster version have been searched for an order."""
+        self._outdated: dict[int, tuple[Release, float]] = {}
+        self._changed = Signal(context.roster_changed)
+        self._set_proof(self.proof)
+        network.on_greeting = self._on_greeting
+        peer.release, peer.get_outdated_peers = str(installation.running), self.get_outdated_peers
+
+    async def run_peer(self) -> None:
+        """Like Peer.run, but may also raise SwitchRequiredError. After a restart it does so before the store opens."""
+        await self._load_proof()
+        await self._switch_if_staged()
+        try:
+            await run_concurrently([self._peer.run(), self._follow_upgrades()])
+        except NewerStoreError:  # A later release has run here, and the file of its proof is lost.
+            for release in await self._installation.list_releases():
+                if await self._installation.check_release(release) is None:
+                    raise SwitchRequiredError(release) from None
+            raise
+
+    def get_outdated_peers(self) -> dict[int, str]:
+        """Return the running release of the peers that have recently connected with the proof of a later one."""
+        oldest_time = get_time() - OUTDATED_HEARTBEATS * self._context.heartbeat_interval
+        return {key: str(release) for key, (release, time) in self._outdated.items() if time > oldest_time}
+
+    async def _load_proof(self) -> None:
+        context = self._context
+        reading = asyncio.ensure_future(context.disk.run(partial(context.disk.read, PROOF_PATH)))
+        if not (await asyncio.wait([reading], timeout=context.heartbeat_interval))[0]:
+            await context.messenger.open_listener()  # As in open_store.
+        with suppress(OSError):
+            if (proof := Proof(await reading)).find_witness(context.keyring):
+                self._set_proof(proof)
+                self._saved_release = proof.release
+
+    def _set_proof(self, proof: Proof) -> None:
+        self.proof = proof
+        self._network.greeting = encode_greeting(self._installation.running, proof)
+        self._changed.notify()
+
+    def _on_greeting(self, peer_id: int, greeting: bytes) -> None:
+        context, (release, proof) = self._context, decode_greeting(greeting)
+        self._outdated.pop(peer_id, None)
+        if release < proof.release:
+            self._outdated[peer_id] = release, get_time()
+            self._outdated = dict(list(self._outdated.items())[-MAX_OUTDATED_COUNT:])
+        if proof.release > self.proof.release and (witness := proof.find_witness(context.keyring)):
+            # A lock-out says nothing about the branch of another recovery.
+            is_same_epoch = proof.recovery_generation == context.ledger.epoch.generation
+            if not (is_same_epoch and context.get_access(*witness) is Access.DENIED):
+                self._set_proof(proof)
+
+    async def _follow_upgrades(self) -> None:
+        context = self._context
+        while True:
+            await self._sign_proof()
+            await self._switch_if_staged()
+            await self._changed.wait_until(
+                lambda: (
+                    self._checked_version < context.roster.version
+                    or (self._saved_release < self.proof.release and not self._peer.upgrade_error)
+                ),
+                RETRY_HEARTBEATS * context.heartbeat_interval,
+            )
+
+    async def _sign_proof(self) -> None:
+        """A peer whose ledger has the order is its own witness, so that no proof depends on a removed one."""
+        context, ledger = self._context, self._context.ledger
+        entries, self._checked_version = ledger.changes[self._checked_version :], ledger.roster.version
+        orders = [(order, entry.round) for entry in entries if (order := entry.signed.decode().upgrade)]
+        if orders:
+            order, round_number = max(orders, key=lambda item: decode_release(item[0]))
+            await self._peer.components.state.save()  # A recovery takes effect only once it is durable.
+            if decode_release(order) >= self.proof.release:
+                self._set_proof(Proof.sign(order, round_number, context.keyring))
+
+    async def _switch_if_staged(self) -> None:
+        """The proof is durable first, so that the command line of the old release starts the new one from then on."""
+        proof, disk, error = self.proof, self._context.disk, None
+        try:
+            if self._saved_release < proof.release:
+                await disk.run(partial(replace_file, disk, PROOF_PATH, proof.data))
+                self._saved_release = proof.release
+        except OSError as write_error:
+            error = f"cannot write data/{PROOF_PATH}: {write_error}"
+        if proof.release > self._installation.running and not error:
+            error = await self._installation.check_release(proof.release)
+            if not error:
+                raise SwitchRequiredError(proof.release)
+        if error:
+            error = f"round {proof.round} has upgraded the fleet to release {proof.release}: {error}"
+            if error != self._peer.upgrade_error:
+                logger.error("%s", error)
+        self._peer.upgrade_error = error
