@@ -20,6 +20,7 @@ from testbed.machines.network import join_management_network
 from testbed.machines.provisioning import MAX_PORT, build_inventory, provision_shares
 from testbed.machines.report import build_report
 from testbed.machines.runner import run_share
+from testbed.machines.tables import format_breakdown
 from testbed.scenario import Scenario, read_scenario
 
 _COLUMNS = ("name", "site", "address", "api_address", "uplink_mbit", "downlink_mbit")
@@ -28,6 +29,11 @@ InventoryOption = Annotated[Path, typer.Option(help="The inventory of the whole 
 HostOption = Annotated[str, typer.Option(help="This machine's host, as the inventory's addresses spell it.")]
 FleetOption = Annotated[Path, typer.Option(help="The directory that has this machine's peers/NAME.")]
 RecordOption = Annotated[Path, typer.Option(help="This machine's record and logs. Not on the peers' disk.")]
+RecordsArgument = Annotated[list[Path], typer.Argument(metavar="RECORD_DIRECTORY...")]
+PartitionsOption = Annotated[
+    list[str] | None,
+    typer.Option("--partition", metavar="START,END,HOST,...", help="In Unix times. Repeatable."),
+]
 
 app = typer.Typer(no_args_is_help=True, help="Run one fleet on several machines.")
 
@@ -43,10 +49,13 @@ def print_inventory(
     scenario_path: ScenarioArgument,
     hosts: Annotated[list[str], typer.Argument(metavar="HOST...")],
     first_port: Annotated[int, typer.Option(min=1, max=MAX_PORT, help="Each peer takes two ports.")] = 8000,
+    group_size: Annotated[
+        int | None, typer.Option(min=1, help="No site spans two groups of this many consecutive hosts.")
+    ] = None,
     overrides: OverridesOption = None,
 ) -> None:
     """Print an inventory that spreads the scenario's sites evenly over the hosts."""
-    rows = build_inventory(_read_scenario(scenario_path, overrides), hosts, first_port)
+    rows = build_inventory(_read_scenario(scenario_path, overrides), hosts, first_port, group_size)
     csv.writer(sys.stdout).writerows([_COLUMNS, *([getattr(row, c) for c in _COLUMNS] for row in rows)])
 
 
@@ -112,12 +121,9 @@ def collect_machine(
 @app.command("check")
 def check_records(
     scenario_path: ScenarioArgument,
-    record_directories: Annotated[list[Path], typer.Argument(metavar="RECORD_DIRECTORY...")],
+    record_directories: RecordsArgument,
     inventory: InventoryOption,
-    partitions: Annotated[
-        list[str] | None,
-        typer.Option("--partition", metavar="START,END,HOST,...", help="In Unix times. Repeatable."),
-    ] = None,
+    partitions: PartitionsOption = None,
     directory: Annotated[
         Path | None,
         typer.Option(exists=True, file_okay=False, help=f"Write the merged {RECORD_NAME} to this directory."),
@@ -131,3 +137,24 @@ def check_records(
     report = build_report(scenario, rows, records, parsed_partitions, record_path)
     print_json(report)
     raise typer.Exit(0 if report["passed"] else 1)
+
+
+@app.command("phases")
+def print_phases(
+    scenario_path: ScenarioArgument,
+    record_directories: RecordsArgument,
+    inventory: InventoryOption,
+    first_round: Annotated[
+        int | None, typer.Option(min=1, show_default="the first after the warm-up")
+    ] = None,
+    last_round: Annotated[int | None, typer.Option(min=1, show_default="the last collected")] = None,
+    partitions: PartitionsOption = None,
+    overrides: OverridesOption = None,
+) -> None:
+    """Print as Markdown where the time of these rounds went, beside the limit of the hardware."""
+    scenario, rows = _read_scenario(scenario_path, overrides), read_inventory(inventory)
+    parsed_partitions = [parse_partition(text) for text in partitions or ()]
+    records = read_records(rows, record_directories)
+    first_round = first_round or scenario.load.warm_up_round_count + 1
+    rounds = range(first_round, (last_round or records[0].collection.last_round) + 1)
+    print(format_breakdown(scenario, rows, records, parsed_partitions, rounds))

@@ -7,10 +7,21 @@ from collections.abc import Callable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
+import psutil
+
 from hubfleet.audit.checks import MIN_COPY_COUNT
 from hubfleet.errors import UnavailableError
 from testbed.client import CompatibleClient
-from testbed.machines.record import BytesCounted, CopiesFound, EventWriter, HubPlanned, Reported, UplinkBusy
+from testbed.machines.record import (
+    BytesCounted,
+    CopiesFound,
+    CoreSeconds,
+    EventWriter,
+    HubPlanned,
+    MachineSampled,
+    Reported,
+    UplinkBusy,
+)
 from testbed.network.provider import NetworkProvider
 from testbed.processes import PeerProcesses
 from testbed.scenario import Scenario, build_sites
@@ -48,6 +59,7 @@ class MachineMonitor:
     def start(self) -> None:
         self._start_thread(self._watch_hubs)
         self._start_thread(self._watch_uplinks)
+        self._start_thread(self._sample_machine)
         for name in self._share:
             self._start_thread(self._watch_peer, name)
             if self._scenario.boxes.stall_seconds:
@@ -73,6 +85,15 @@ class MachineMonitor:
         sites = select_slow_sites(build_sites(self._scenario.fleet))
         for seconds in iterate_busy_seconds(self._network, sites, self._stopped):
             self._writer.write(UplinkBusy(seconds))
+
+    def _sample_machine(self) -> None:
+        while not self._stopped.is_set():
+            counts = {site: self._network.read_byte_count(site) for site in self._site_rounds}
+            times = psutil.cpu_times()
+            busy_seconds = times.user + times.nice + times.system + times.irq + times.softirq
+            seconds = CoreSeconds(round(busy_seconds, 2), round(times.idle + times.iowait, 2), times.steal)
+            self._writer.write(MachineSampled(seconds, {site: n for site, n in counts.items() if n}))
+            self._stopped.wait(SAMPLE_SECONDS)
 
     def _watch_peer(self, name: str) -> None:
         client, served_bytes = CompatibleClient.from_peer_directory(self._share[name]), 0

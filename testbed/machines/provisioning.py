@@ -23,10 +23,13 @@ MAX_PORT = 65535
 MODEL_FILE_NAME = "initial.safetensors"
 
 
-def build_inventory(scenario: Scenario, hosts: Sequence[str], first_port: int) -> list[InventoryRow]:
+def build_inventory(
+    scenario: Scenario, hosts: Sequence[str], first_port: int, group_size: int | None = None
+) -> list[InventoryRow]:
     """Assign the sites, the largest first, each to the host with fewest peers. No port is used twice.
 
-    A site with more peers than a host's even share is first cut into parts of that size.
+    A site with more peers than a host's even share is first cut into parts of that size. They stay in one group of
+    group_size consecutive hosts, so a delay or a partition between groups never applies inside a site.
     """
     sites = build_inventory_sites(scenario, build_sites(scenario.fleet))
     peer_count = sum(site.peer_count for site in sites)
@@ -34,21 +37,24 @@ def build_inventory(scenario: Scenario, hosts: Sequence[str], first_port: int) -
         raise ConfigurationError(f"expected different hosts, got {list(hosts)}")
     if first_port + 2 * peer_count - 1 > MAX_PORT:
         raise ConfigurationError(f"{2 * peer_count} ports from --first-port {first_port} exceed {MAX_PORT}")
-    part_size = math.ceil(peer_count / len(hosts))
-    parts = [
-        (site, site.list_peer_names()[start : start + part_size])
-        for site in sites
-        for start in range(0, site.peer_count, part_size)
-    ]
-    if len(parts) < len(hosts):
-        raise ConfigurationError(f"the sites fill only {len(parts)} of the {len(hosts)} hosts")
+    part_size, group_size = math.ceil(peer_count / len(hosts)), group_size or len(hosts)
+    groups = [hosts[start : start + group_size] for start in range(0, len(hosts), group_size)]
     ports, peer_counts, rows = iter(range(first_port, MAX_PORT + 1)), dict.fromkeys(hosts, 0), []
-    for site, names in sorted(parts, key=lambda part: -len(part[1])):
-        host = min(hosts, key=peer_counts.__getitem__)
-        peer_counts[host] += len(names)
-        for name in names:
-            addresses = f"{host}:{next(ports)}", f"{LOOPBACK_HOST}:{next(ports)}"
-            rows.append(InventoryRow(name, site.name, *addresses, site.uplink_mbit, site.downlink_mbit))
+    for site in sorted(sites, key=lambda site: -site.peer_count):
+        names, starts = site.list_peer_names(), range(0, site.peer_count, part_size)
+        if not (fitting_groups := [group for group in groups if len(group) >= len(starts)]):
+            raise ConfigurationError(
+                f"site {site.name} needs {len(starts)} hosts, over --group-size {group_size}"
+            )
+        group = min(fitting_groups, key=lambda group: sum(sorted(map(peer_counts.get, group))[: len(starts)]))
+        for start in starts:
+            host = min(group, key=peer_counts.__getitem__)
+            for name in names[start : start + part_size]:
+                peer_counts[host] += 1
+                addresses = f"{host}:{next(ports)}", f"{LOOPBACK_HOST}:{next(ports)}"
+                rows.append(InventoryRow(name, site.name, *addresses, site.uplink_mbit, site.downlink_mbit))
+    if (used_count := sum(map(bool, peer_counts.values()))) < len(hosts):
+        raise ConfigurationError(f"the sites fill only {used_count} of the {len(hosts)} hosts")
     return rows
 
 

@@ -4,9 +4,10 @@ The runner and all its peers append to one file, with one unbuffered write per e
 therefore loses no event, and a restarted runner continues the file.
 """
 
+import enum
 import time
 from pathlib import Path
-from typing import TypeAlias
+from typing import NamedTuple, TypeAlias
 
 import msgspec
 
@@ -115,6 +116,53 @@ class Reported(_Event, frozen=True):
     coordinator: str | None = None
 
 
+class Observation(enum.StrEnum):
+    """The milestones that the recorder sees itself, besides those of hubfleet.runtime.milestones."""
+
+    PLAN_RECEIVED = enum.auto()
+    HANDED_IN = enum.auto()
+    ACKNOWLEDGED = enum.auto()
+    DELTA_ANNOUNCED = enum.auto()
+    HELD = enum.auto()
+
+
+class PeerCounters(NamedTuple):
+    """From the start of the process."""
+
+    pid: int
+    cpu_seconds: float
+    run_queue_seconds: float
+    sync_seconds: float
+    sent_message_count: int
+
+
+class Reached(_Event, frozen=True):
+    """The round of an update or a batch is the one after its base round."""
+
+    peer: str
+    milestone: str
+    round: int
+    counters: PeerCounters
+    size: int = 0
+
+
+class CoreSeconds(NamedTuple):
+    busy: float
+    idle: float
+    stolen: float
+
+
+class MachineSampled(_Event, frozen=True):
+    core_seconds: CoreSeconds
+    byte_counts: dict[str, ByteCount]
+    """Of the sites whose modem is on this machine."""
+
+
+class SpeedMeasured(_Event, frozen=True):
+    core_bytes_per_second: float
+    disk_bytes_per_second: float
+
+
 Event: TypeAlias = (
     RunnerStarted
     | Heartbeat
@@ -130,6 +178,9 @@ Event: TypeAlias = (
     | Acknowledged
     | Refused
     | Reported
+    | Reached
+    | MachineSampled
+    | SpeedMeasured
 )
 _DECODER = msgspec.json.Decoder(Event)
 

@@ -14,6 +14,7 @@ from hubfleet.provisioning.peer_directory import PeerDirectory
 from hubfleet.service.limits import raise_file_limit
 from testbed.load import build_workload
 from testbed.machines.faults import LocalFault
+from testbed.machines.meters import measure_core_bytes_per_second, measure_disk_bytes_per_second
 from testbed.machines.monitor import MachineMonitor
 from testbed.machines.network import create_machine_network
 from testbed.machines.record import (
@@ -24,6 +25,7 @@ from testbed.machines.record import (
     Heartbeat,
     PeerExited,
     RunnerStarted,
+    SpeedMeasured,
 )
 from testbed.processes import PeerProcesses
 from testbed.scenario import Scenario
@@ -65,6 +67,9 @@ def run_share(
         writer = stack.enter_context(closing(EventWriter(record_directory)))
         writer.write(RunnerStarted(host, len(os.sched_getaffinity(0)), str(processes.package_directory)))
         events = EventReader(record_directory).read_new_events()
+        if not any(isinstance(event, SpeedMeasured) for event in events):
+            speeds = measure_core_bytes_per_second(), measure_disk_bytes_per_second(fleet_directory)
+            writer.write(SpeedMeasured(*speeds))
         applied_indexes = {event.fault_index for event in events if isinstance(event, FaultStarted)}
         faults = [
             LocalFault(index, fault, share, processes, writer)

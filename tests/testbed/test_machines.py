@@ -23,6 +23,7 @@ from hubfleet.cluster.ports import reserve_ports
 from hubfleet.cluster.share import group_by_host
 from hubfleet.errors import ConfigurationError
 from hubfleet.provisioning.inventory import read_inventory
+from testbed.machines.breakdown import PHASES
 from testbed.machines.conditions import Partition, parse_partition
 from testbed.machines.faults import validate_scenario
 from testbed.machines.merge import MachineRecord, iterate_events, read_records
@@ -186,6 +187,12 @@ load = {kind = "trainer", training_range_seconds = [0.1, 0.2], warm_up_round_cou
     sites = report["bytes_per_round_in_m"]["sites"]
     assert len(sites) == 2 and all(site["up"] > 0 and site["down"] > 0 for site in sites.values())
     assert report["cpu_seconds_per_peer_and_round"]["mean"] > 0
+    options = *machines.record_directories, f"--inventory={machines.inventory_path}"
+    lines = machines.run_command("phases", *options).splitlines()
+    cells = {row[1]: row[2:] for row in (f" {line} ".split(" | ") for line in lines if line)}
+    assert {phase.name for phase in PHASES} <= cells.keys()
+    assert cells["holds the result"][0] == "8"
+    assert 0 < float(cells["limit, s"][0]) < report["longest_commit_gap_seconds"]
 
 
 @pytest.fixture(scope="module")
@@ -276,6 +283,17 @@ def test_inventory_splits_only_the_sites_that_exceed_a_host() -> None:
     assert hosts_per_site == {
         site: math.ceil(n / 24) for site, n in Counter(row.site for row in rows).items()
     }
+
+
+def test_inventory_keeps_each_site_in_one_group_of_hosts() -> None:
+    scenario, hosts = read_scenario(SCENARIO_DIRECTORY / "main-4000.toml"), [f"h{i}" for i in range(125)]
+
+    rows = build_inventory(scenario, hosts, 8000, group_size=21)
+
+    assert all(31 <= len(names) <= 33 for names in group_by_host(rows).values())
+    assert len({(row.site, hosts.index(row.address.partition(":")[0]) // 21) for row in rows}) == 300
+    with pytest.raises(ConfigurationError, match="needs 3 hosts, over --group-size 2"):
+        build_inventory(scenario, hosts, 8000, group_size=2)
 
 
 @pytest.mark.parametrize(("name", "message"), [("small", "load.kind"), ("f3-sites-1000", "faults.0")])

@@ -20,6 +20,7 @@ from hubfleet.consensus.state import DurableState
 from hubfleet.context import PeerContext
 from hubfleet.dissemination.records import RecordExchange
 from hubfleet.ledger.record import EncodedRecord
+from hubfleet.runtime.milestones import Milestone, log_milestone
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.store.files import RECENT_DIRECTORY
 from hubfleet.store.round_store import RoundStore
@@ -135,6 +136,7 @@ class Voter:
         if self._may_vote(heartbeat, proposal):
             vote = Vote(heartbeat.ballot, proposal.hash)
             await self._save_acceptor(self._state.acceptor.cast_vote(vote, proposal.data))
+            log_milestone(Milestone.VOTED, proposal.round)
 
     async def _wait_vote_delay(self) -> None:
         """Wait for vote_delay (rule S8), or until the round commits without this peer."""
