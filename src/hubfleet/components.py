@@ -110,7 +110,6 @@ class PeerComponents:
             lambda: state.space_error_count,
             self.is_coordinator_idle,
             lambda round_number: self.symbols.keeper.is_pending(round_number),
-            lambda: self.symbols.keeper.get_share(),
         )
         self.symbols: Symbols = Symbols(context, store, disseminator, self.history, placement, archive)
 

@@ -25,7 +25,7 @@ from hubfleet.model.header import extract_header
 from hubfleet.model.layout import Layout
 from hubfleet.provisioning.fleet import STAGING_NAME, build_roster, create_fleet
 from hubfleet.provisioning.inventory import InventoryRow
-from hubfleet.provisioning.link_bound import compute_link_bound, find_slow_sites
+from hubfleet.provisioning.link_bound import compute_link_bound
 from hubfleet.provisioning.peer_directory import PeerDirectory
 from hubfleet.provisioning.roster_edit import RosterEdit
 
@@ -229,10 +229,13 @@ def test_link_bound_takes_the_larger_term_of_each_direction():
 
 def test_slow_sites_are_classified():
     roster = build_site_roster([(10, 30), (3, 30), (100, 10), (4, 4)])
-    assert [
-        (slow.site, slow.is_too_slow_for_round, slow.is_too_slow_for_catch_up)
-        for slow in find_slow_sites(roster, *[80 * 10**6] * 3)
-    ] == [("s3", True, True), ("s1", True, False), ("s2", False, True)]
+    warnings = iterate_warnings(roster, create_layout(20 * 10**6))
+    assert re.findall(r"site (s\d) is too slow (for the round|to catch up)", "\n".join(warnings)) == [
+        ("s3", "for the round"),
+        ("s3", "to catch up"),
+        ("s1", "for the round"),
+        ("s2", "to catch up"),
+    ]
 
 
 def test_roster_edit_leaves_a_member_with_8_bit_batches_unchanged():

@@ -64,14 +64,13 @@ class Archive:
         get_space_error_count: Callable[[], int],
         is_coordinator_idle: Callable[[], bool],
         are_symbols_pending: Callable[[int], bool],
-        get_symbol_share: Callable[[], float],
     ) -> None:
         self.confirmed_rounds: dict[int, None] = {}
         """Rounds that all replicas have confirmed to this peer, and that no record counts as archived yet."""
         self.confirmed_changed = Signal()
         self.is_awaited: Callable[[int], bool] = lambda round_number: False
         """Whether the stable path still needs this peer's copy of a pinned round."""
-        self.space = ArchiveSpace(context, store, placement, vector_size, get_symbol_share)
+        self.space = ArchiveSpace(context, store, placement, vector_size)
         self.pruner = Pruner(context, links, store, disseminator, self.space, get_space_error_count)
         self._context = context
         self._store = store

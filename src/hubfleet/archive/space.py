@@ -9,10 +9,11 @@ Space is counted in saved rounds, and the scarcer of bytes and inodes decides.
 import errno
 import logging
 import math
-from collections.abc import Callable
 from typing import NamedTuple
 
+from hubfleet.archive.erasure_code import BLOCK_COUNT
 from hubfleet.archive.placement import ARCHIVE_COPY_COUNT, MAX_CANDIDATE_COUNT, ReplicaPlacement
+from hubfleet.archive.symbol_quota import compute_quota
 from hubfleet.context import PeerContext
 from hubfleet.ledger.record import EncodedRecord
 from hubfleet.ledger.roster import Roster
@@ -57,6 +58,12 @@ class DiskForecast(NamedTuple):
 
 def compute_round_bytes(record: EncodedRecord) -> int:
     return record.body.model.size + len(record.data) + BLOCK_OVERHEAD_BYTES
+
+
+def compute_symbol_share(member_count: int, round_bytes: int) -> float:
+    """Return the size of a peer's symbol file of a round, whose last block it fills, as a fraction of round_bytes."""
+    quota = compute_quota(member_count)
+    return quota and quota / BLOCK_COUNT + BLOCK_OVERHEAD_BYTES / FILES_PER_ROUND / round_bytes
 
 
 def count_working_rounds(roster: Roster, vector_ratio: float = 1.0) -> int:
@@ -141,14 +148,8 @@ def compute_space_state(
 
 class ArchiveSpace:
     def __init__(
-        self,
-        context: PeerContext,
-        store: RoundStore,
-        placement: ReplicaPlacement,
-        vector_size: int,
-        get_symbol_share: Callable[[], float],
+        self, context: PeerContext, store: RoundStore, placement: ReplicaPlacement, vector_size: int
     ) -> None:
-        """get_symbol_share returns the size of this peer's symbols of a round, as a fraction of the round."""
         self.free_bytes: int | None = None
         self._usable_bytes: int | None = None
         self.state = SpaceState()
@@ -158,7 +159,6 @@ class ArchiveSpace:
         self._store = store
         self._placement = placement
         self._vector_size = vector_size
-        self._get_symbol_share = get_symbol_share
         self._inode_count: int | None = None
         self._first_commit: tuple[float, int] | None = None  # Its time and round.
 
@@ -175,7 +175,8 @@ class ArchiveSpace:
         context, share = self._context, self._placement.get_share(self._context.peer_id)
         if self.free_bytes is None or not share:
             return DiskForecast()
-        symbol_share, round_bytes = self._get_symbol_share(), self._get_round_bytes()
+        round_bytes = self._get_round_bytes()
+        symbol_share = compute_symbol_share(len(context.roster.members), round_bytes)
         inode_bytes = compute_usable_bytes(UNKNOWN_FREE_BYTES, self._inode_count, round_bytes)
         limits = (self.free_bytes, symbol_share), (inode_bytes, bool(symbol_share) / FILES_PER_ROUND)
         round_count = min(

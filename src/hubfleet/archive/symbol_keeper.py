@@ -11,8 +11,7 @@ import math
 
 from hubfleet.archive.archive import MAX_SCRUB_CYCLE_SECONDS, RECENT_ROUND_COUNT, Archive
 from hubfleet.archive.replicas import compute_grace_period
-from hubfleet.archive.space import compute_round_bytes
-from hubfleet.archive.symbol_quota import MIN_MEMBER_COUNT, compute_quota, compute_symbol_share, needs_refresh
+from hubfleet.archive.symbol_quota import MIN_MEMBER_COUNT, compute_quota, needs_refresh
 from hubfleet.archive.symbol_store import SymbolStore, decode_file
 from hubfleet.archive.symbol_transfer import SymbolTransfer
 from hubfleet.context import PeerContext
@@ -46,10 +45,6 @@ class SymbolKeeper:
         """For each round whose latest attempt has failed, the times of the first failure and of the next attempt."""
         self._next_member_count, self._removal_deadline = 0, -math.inf
         self._removal_announced = Signal()
-
-    def get_share(self) -> float:
-        ledger = self._context.ledger
-        return compute_symbol_share(len(ledger.roster.members), compute_round_bytes(ledger.record))
 
     def prepare_removal(self, next_member_count: int) -> None:
         """Use the quota of a roster of next_member_count, for as long as this call is repeated."""

@@ -7,7 +7,6 @@ from numpy.typing import NDArray
 
 from hubfleet.archive.erasure_code import BLOCK_COUNT, REQUIRED_SYMBOL_COUNT
 from hubfleet.archive.placement import ARCHIVE_COPY_COUNT
-from hubfleet.archive.space import BLOCK_OVERHEAD_BYTES, FILES_PER_ROUND
 from hubfleet.ledger.roster import compute_quorum_size
 
 MIN_MEMBER_COUNT = 2 * ARCHIVE_COPY_COUNT + 1
@@ -26,12 +25,6 @@ def compute_quota(member_count: int, live_share: float = 1.0) -> int:
     live_count, minority_size = live_share * member_count, member_count - compute_quorum_size(member_count)
     quota = round(TARGET_SYMBOL_COUNT / max(1.0, live_count - minority_size))
     return max(1, min(quota, REQUIRED_SYMBOL_COUNT, math.ceil(MAX_FLEET_SYMBOL_COUNT / live_count)))
-
-
-def compute_symbol_share(member_count: int, round_bytes: int) -> float:
-    """Return the size of a peer's file of a round, whose last block it fills, as a fraction of round_bytes."""
-    quota = compute_quota(member_count)
-    return quota and quota / BLOCK_COUNT + BLOCK_OVERHEAD_BYTES / FILES_PER_ROUND / round_bytes
 
 
 def needs_refresh(symbol_count: int, member_count: int) -> bool:

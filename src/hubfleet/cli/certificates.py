@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import typer
 
 from hubfleet.cli.changes import ChangeCommand
@@ -13,7 +14,8 @@ from hubfleet.cli.common import print_diagnostic, print_json, print_table, print
 from hubfleet.cli.option_groups import expand_option_groups
 from hubfleet.errors import ConfigurationError, UnavailableError
 from hubfleet.ledger.roster import Member, Roster
-from hubfleet.provisioning.pending_renewals import read_pending_ids, write_selection
+from hubfleet.provisioning.admin_record import SELECTION_FILE_NAME, read_json_file
+from hubfleet.provisioning.files import replace_path
 from hubfleet.provisioning.renewal import SECONDS_PER_DAY, Outcome, RenewCertificate, renew_members
 
 group = typer.Typer(no_args_is_help=True)
@@ -44,7 +46,7 @@ def renew_certificates(
     accepted_generations = {member.id: roster.get_key_generation(member.id) for member in members}
     if members and not names:
         try:
-            write_selection(admin.path, accepted_generations)
+            replace_path(admin.path / SELECTION_FILE_NAME, msgspec.json.encode(accepted_generations))
         except OSError as error:  # A read-only admin directory must not prevent a revocation.
             print_warning(f"cannot record the selected members ({error}), so a repetition must name them")
     result = renew_members(admin.authority, accepted_generations, send_requests)
@@ -81,12 +83,12 @@ def _select_members(
             raise ConfigurationError(f"no member is named {name!r}")
     if names:
         return [roster.by_name[name] for name in dict.fromkeys(names)]
-    pending_ids = read_pending_ids(admin_directory, roster)
+    remedy = "delete it, and use --older-than 0"
+    selection = read_json_file(admin_directory / SELECTION_FILE_NAME, dict[int, int], remedy)
     cutoff_generation = 1000 * (time.time() - older_than_days * SECONDS_PER_DAY)
     return [
         member
         for member in roster.members
         if not older_than_days
-        or member.id in pending_ids
-        or roster.get_key_generation(member.id) <= max(0, cutoff_generation)
+        or roster.get_key_generation(member.id) <= max(selection.get(member.id, 0), cutoff_generation)
     ]

@@ -1,8 +1,7 @@
 """What `init`, `members` and `status` say about the cost of the rounds and the growth of the archive."""
 
 from hubfleet.archive.placement import ReplicaPlacement
-from hubfleet.archive.space import BLOCK_OVERHEAD_BYTES, count_rounds_until_full
-from hubfleet.archive.symbol_quota import compute_symbol_share
+from hubfleet.archive.space import BLOCK_OVERHEAD_BYTES, compute_symbol_share, count_rounds_until_full
 from hubfleet.cli.common import print_table
 from hubfleet.ledger.roster import Precision, Roster
 from hubfleet.model.layout import Layout

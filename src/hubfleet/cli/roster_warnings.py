@@ -8,9 +8,8 @@ from hubfleet.model.layout import Layout
 from hubfleet.provisioning.link_bound import (
     compute_catch_up_delay,
     compute_link_bound,
-    count_late_sites,
     estimate_round_sizes,
-    find_slow_sites,
+    list_site_links,
 )
 from hubfleet.provisioning.validation import CATCH_UP_SECONDS
 from hubfleet.transport.address import parse_address
@@ -43,7 +42,7 @@ def iterate_warnings(roster: Roster, layout: Layout) -> Iterator[str]:
             f"uplink_mbit or downlink_mbit is missing for {len(unrated_sites)} of {len(roster.by_site)} "
             f"sites; assuming {DEFAULT_LINK_MBIT:g} Mbit/s"
         )
-    for member in (roster.by_id[peer_ids[0]] for peer_ids in roster.by_site.values()):
+    for member in list_site_links(roster):
         if any(rate and rate < MIN_LINK_MBIT for rate in (member.uplink_mbit, member.downlink_mbit)):
             yield f"site {member.site} has a link below {MIN_LINK_MBIT:g} Mbit/s, and may catch up late (P4)"
     dialled = [
@@ -66,22 +65,37 @@ def iterate_warnings(roster: Roster, layout: Layout) -> Iterator[str]:
             f"with --round-period {settings.round_period:g} and --collect-timeout "
             f"{settings.collect_timeout:g}, commits can be over {COMMIT_INTERVAL_SECONDS:g} s apart (P5)"
         )
-    if late_site_count := count_late_sites(roster, model_size):
+    yield from _iterate_slow_site_warnings(roster, model_size, *sizes)
+
+
+def _iterate_slow_site_warnings(
+    roster: Roster, model_size: int, batch_size: float, change_size: float
+) -> Iterator[str]:
+    """The slowest site comes first. One that lags downloads the model if that is smaller than the change."""
+    settings, delay = roster.settings, compute_catch_up_delay(roster.settings)
+    durations = [
+        (link.site, batch_size / link.uplink_bytes_per_second, model_size / link.downlink_bytes_per_second)
+        for link in list_site_links(roster)
+    ]
+    if late_site_count := sum(download <= CATCH_UP_SECONDS < download + delay for *_, download in durations):
         yield (
-            f"with --heartbeat-interval {settings.heartbeat_interval:g}, timeouts can add "
-            f"{compute_catch_up_delay(settings):g} s to the download of a model, so {late_site_count} of "
-            f"{len(roster.by_site)} sites may not catch up within {CATCH_UP_SECONDS:g} s (P4)"
+            f"with --heartbeat-interval {settings.heartbeat_interval:g}, timeouts can add {delay:g} s to the download "
+            f"of a model, so {late_site_count} of {len(durations)} sites may not catch up within "
+            f"{CATCH_UP_SECONDS:g} s (P4)"
         )
-    for slow in find_slow_sites(roster, model_size, *sizes):
-        if slow.is_too_slow_for_round:
+    # A round lasts at least round_period, and a site that has not contributed extends it to collect_timeout.
+    round_seconds = max(settings.round_period, settings.collect_timeout)
+    for site, upload, download in sorted(durations, key=lambda item: -item[1] - item[2]):
+        transfers = upload + download * min(1, change_size / model_size)
+        if upload > settings.collect_timeout or transfers > round_seconds:
             yield (
-                f"site {slow.site} is too slow for the round: {slow.upload_seconds:.1f} s to upload an "
-                f"update and {slow.download_seconds:.1f} s to download the model"
+                f"site {site} is too slow for the round: {upload:.1f} s to upload an "
+                f"update and {download:.1f} s to download the model"
             )
-        if slow.is_too_slow_for_catch_up:
+        if download > CATCH_UP_SECONDS:
             yield (
-                f"site {slow.site} is too slow to catch up within {CATCH_UP_SECONDS:g} s (P4): "
-                f"{slow.download_seconds:.1f} s to download the model"
+                f"site {site} is too slow to catch up within {CATCH_UP_SECONDS:g} s (P4): "
+                f"{download:.1f} s to download the model"
             )
 
 

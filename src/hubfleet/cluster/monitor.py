@@ -1,7 +1,6 @@
 """Follows a running fleet through the HTTP API, with one long poll per peer and round."""
 
 import asyncio
-from collections import Counter
 from typing import Protocol
 
 import aiohttp
@@ -43,8 +42,6 @@ class FleetMonitor:
         self._listener = listener
         self._held_rounds = dict.fromkeys(group.peer_directories, -1)
         """The round of each running peer, or -1 before it reports one."""
-        self._peer_counts = Counter(self._held_rounds.values())
-        """The number of running peers at each round."""
         self._first_active_round: int | None = None
         self._model_hashes: dict[int, str] = {}
         self._reported_trainer_errors: set[str] = set()
@@ -77,7 +74,7 @@ class FleetMonitor:
         round_number = start_round + 1
         while round_count is None or round_number <= start_round + round_count:
             running_count = len(self._held_rounds)
-            holder_count = sum(count for held, count in self._peer_counts.items() if held >= round_number)
+            holder_count = sum(held >= round_number for held in self._held_rounds.values())
             self._listener.on_progress(round_number, holder_count, running_count)
             if holder_count < running_count:
                 await self._changed.wait()
@@ -114,12 +111,12 @@ class FleetMonitor:
 
         async def wait_for_progress(round_number: int) -> bool:
             return await self._changed.wait_until(
-                lambda: not have_all_failed() or max(self._peer_counts) > round_number,
+                lambda: not have_all_failed() or max(self._held_rounds.values()) > round_number,
                 _TRAINER_FAILURE_TIMEOUT_SECONDS,
             )
 
         await self._changed.wait_until(have_all_failed)
-        while await wait_for_progress(max(self._peer_counts)):
+        while await wait_for_progress(max(self._held_rounds.values())):
             await self._changed.wait_until(have_all_failed)
         name, error = min(self._trainer_errors.items())
         raise HubfleetError(f"the trainer failed on all {len(self._held_rounds)} peers; on {name}: {error}")
@@ -183,8 +180,6 @@ class FleetMonitor:
             )
         if self._first_active_round is None and status.state == "active":
             self._first_active_round = status.round
-        self._peer_counts -= Counter([self._held_rounds[name]])
-        self._peer_counts[status.round] += 1
         self._held_rounds[name] = status.round
         self._changed.notify()
 
@@ -193,5 +188,5 @@ class FleetMonitor:
             raise UnavailableError("no peer of this launcher is still a member")
         self._trainer_errors.pop(name, None)
         self._active_names.discard(name)
-        self._peer_counts -= Counter([self._held_rounds.pop(name)])
+        del self._held_rounds[name]
         self._changed.notify()

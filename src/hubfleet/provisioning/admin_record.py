@@ -1,9 +1,9 @@
-"""What the commands of one admin directory have seen of the fleet. Every value only increases."""
+"""What the commands of one admin directory have seen of the fleet."""
 
 import fcntl
 import os
 from pathlib import Path
-from typing import Self
+from typing import Self, TypeVar
 
 import msgspec
 
@@ -13,9 +13,14 @@ from hubfleet.ledger.ledger import Ledger
 from hubfleet.provisioning.files import open_descriptor, replace_path
 
 RECORD_FILE_NAME = "record.json"
+SELECTION_FILE_NAME = "renewal.json"
+"""The key generation that a renewal revokes for each peer id, so that its repetition selects those that it missed."""
+ValueT = TypeVar("ValueT")
 
 
 class AdminRecord(msgspec.Struct, frozen=True):
+    """Every value only increases."""
+
     last_generation: int = 0
     """The highest Epoch.generation that was signed or seen, whether or not its recovery took effect."""
     newest_roster: tuple[Epoch, int] = (FIRST_EPOCH, 0)
@@ -37,15 +42,18 @@ class AdminRecord(msgspec.Struct, frozen=True):
         )
 
 
-def read_record(admin_directory: Path) -> AdminRecord:
-    """Raises ConfigurationError. The directory of an earlier release has no record, and so has seen nothing."""
-    path = admin_directory / RECORD_FILE_NAME
+def read_json_file(path: Path, value_type: type[ValueT], remedy: str) -> ValueT:
+    """Return value_type() for a missing file, as in the directory of an earlier release. Raises ConfigurationError."""
     try:
-        return msgspec.json.decode(path.read_bytes(), type=AdminRecord)
+        return msgspec.json.decode(path.read_bytes(), type=value_type)
     except FileNotFoundError:
-        return AdminRecord()
+        return value_type()
     except (OSError, ValueError, msgspec.DecodeError) as error:
-        raise ConfigurationError(f"cannot read {path}: {error}; restore it, or delete it") from error
+        raise ConfigurationError(f"cannot read {path}: {error}; {remedy}") from error
+
+
+def read_record(admin_directory: Path) -> AdminRecord:
+    return read_json_file(admin_directory / RECORD_FILE_NAME, AdminRecord, "restore it, or delete it")
 
 
 def update_record(admin_directory: Path, observed: AdminRecord) -> None:

@@ -3,7 +3,7 @@
 import math
 import re
 import unicodedata
-from collections.abc import Hashable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -166,52 +166,37 @@ def _validate_cells(row: InventoryRow, row_number: int | str) -> None:
 
 def validate_settings(settings: Settings, peer_count: int) -> None:
     """Raise ConfigurationError naming the command-line option that is invalid."""
-    if not (math.isfinite(settings.round_period) and settings.round_period >= 0):
-        raise ConfigurationError(
-            f"--round-period must be finite and at least 0, not {settings.round_period:g}"
-        )
-    for option, seconds in (
-        ("--collect-timeout", settings.collect_timeout),
-        ("--heartbeat-interval", settings.heartbeat_interval),
-    ):
-        if not (math.isfinite(seconds) and seconds > 0):
-            raise ConfigurationError(f"{option} must be finite and greater than 0, not {seconds:g}")
-    if settings.heartbeat_interval < MIN_HEARTBEAT_SECONDS:
-        raise ConfigurationError(
-            f"--heartbeat-interval must be at least {MIN_HEARTBEAT_SECONDS:g}, not "
-            f"{settings.heartbeat_interval:g}: a request would time out before its TLS handshake ends"
-        )
-    if settings.heartbeat_interval >= MAX_HEARTBEAT_SECONDS:
-        raise ConfigurationError(
-            f"--heartbeat-interval must be below {MAX_HEARTBEAT_SECONDS:g}: {settings.heartbeat_interval:g} "
-            f"contradicts catching up within {CATCH_UP_SECONDS:g} s"
-        )
-    for option, seconds in (
-        ("--round-period", settings.round_period),
-        ("--collect-timeout", settings.collect_timeout),
-    ):
-        if seconds >= MAX_ROUND_SECONDS:
-            raise ConfigurationError(
-                f"{option} must be below {MAX_ROUND_SECONDS:g}: {seconds:g} contradicts a commit every "
-                f"{COMMIT_INTERVAL_SECONDS:g} s"
-            )
-    if settings.hub_count is not None and not 1 <= settings.hub_count <= peer_count:
-        raise ConfigurationError(
-            f"--hub-count must be between 1 and the number of peers ({peer_count}), not {settings.hub_count}"
-        )
-    if (norm := settings.max_update_norm) and not (math.isfinite(norm) and norm > 0):
-        raise ConfigurationError(f"--max-update-norm must be finite and at least 0, not {norm:g}")
-    for option, count in (("--keep-rounds", settings.keep_rounds), ("--keep-every", settings.keep_every)):
-        if count and not 0 < count <= MAX_KEPT_ROUND_COUNT:
-            raise ConfigurationError(f"{option} must be from 0 to {MAX_KEPT_ROUND_COUNT}, not {count}")
-    if (
-        rate := settings.server_learning_rate
-    ) is not msgspec.UNSET and not 0 < rate <= MAX_SERVER_LEARNING_RATE:
-        raise ConfigurationError(
-            f"--server-learning-rate must be above 0 and at most {MAX_SERVER_LEARNING_RATE}, not {rate:g}"
-        )
-    if (momentum := settings.server_momentum) and not 0 < momentum < 1:
-        raise ConfigurationError(f"--server-momentum must be at least 0 and below 1, not {momentum:g}")
+
+    def require(name: str, is_valid: Callable[[float], bool], rule: str, reason: str = "") -> None:
+        if (value := getattr(settings, name)) not in (None, msgspec.UNSET) and not is_valid(value):
+            raise ConfigurationError(f"--{name.replace('_', '-')} must be {rule}, not {value:.12g}{reason}")
+
+    for name in ("round_period", "max_update_norm"):
+        require(name, lambda value: 0 <= value < math.inf, "finite and at least 0")
+    for name in ("collect_timeout", "heartbeat_interval"):
+        require(name, lambda value: 0 < value < math.inf, "finite and greater than 0")
+    for name in ("round_period", "collect_timeout"):
+        reason = f": that contradicts a commit every {COMMIT_INTERVAL_SECONDS:g} s"
+        require(name, lambda value: value < MAX_ROUND_SECONDS, f"below {MAX_ROUND_SECONDS:g}", reason)
+    require(
+        "heartbeat_interval",
+        lambda value: value >= MIN_HEARTBEAT_SECONDS,
+        f"at least {MIN_HEARTBEAT_SECONDS:g}",
+        ": a request would time out before its TLS handshake ends",
+    )
+    require(
+        "heartbeat_interval",
+        lambda value: value < MAX_HEARTBEAT_SECONDS,
+        f"below {MAX_HEARTBEAT_SECONDS:g}",
+        f": that contradicts catching up within {CATCH_UP_SECONDS:g} s",
+    )
+    rule = f"between 1 and the number of peers ({peer_count})"
+    require("hub_count", lambda value: 1 <= value <= peer_count, rule)
+    for name in ("keep_rounds", "keep_every"):
+        require(name, lambda value: 0 <= value <= MAX_KEPT_ROUND_COUNT, f"from 0 to {MAX_KEPT_ROUND_COUNT}")
+    rule = f"above 0 and at most {MAX_SERVER_LEARNING_RATE}"
+    require("server_learning_rate", lambda value: 0 < value <= MAX_SERVER_LEARNING_RATE, rule)
+    require("server_momentum", lambda value: 0 <= value < 1, "at least 0 and below 1")
     if settings.keep_every and not settings.keep_rounds:
         raise ConfigurationError("--keep-every needs --keep-rounds, without which all rounds are kept")
     validate_max_staleness(settings.max_staleness, peer_count)
