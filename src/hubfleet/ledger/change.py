@@ -31,6 +31,8 @@ VALID_SECONDS = 600.0
 MIN_VALID_ROUND_COUNT = 12
 MIN_ROUND_SECONDS = 0.05
 
+_REPLACED_FIELDS = "settings", "timeline", "config", "is_paused", "signing_keys", "outbound_only_sites"
+"""The fields of a Change that replace those of the Roster, unless they are None."""
 _Count = Annotated[int, msgspec.Meta(ge=0, le=2**48)]
 RoundRange: TypeAlias = tuple[_Count, _Count]
 """The first and the last round."""
@@ -192,27 +194,44 @@ def _compute_oldest_base_round(
     return max([0, *limits])
 
 
+def _apply_controls(roster: Roster, change: Change, round_number: int) -> Roster:
+    """Return roster with the fields of change that neither the members nor a prune affect."""
+    if change.signer and change.signer not in roster.signing_keys.values():
+        raise ValueError("the signing key is revoked, or was never issued for this fleet")
+    old, new = roster.settings, change.settings or roster.settings
+    expiries = roster.expiries + tuple(
+        msgspec.structs.replace(expiry, pinned_rounds=tuple(sorted(set(roster.pins.values()))))
+        for expiry in old.list_expiries(round_number - 1)
+    )
+    for number in (item for item in change.pins.values() if item is not None):
+        if number >= round_number:
+            raise ValueError(f"round {number} is not committed: the latest is {round_number - 1}")
+        if number < roster.pruned_round_count or is_expired(number, expiries, roster.pins):
+            raise ValueError(f"round {number} was pruned")
+    values = {name: value for name in _REPLACED_FIELDS if (value := getattr(change, name)) is not None}
+    if (old.keep_rounds, old.keep_every) != (new.keep_rounds, new.keep_every):
+        values["expiries"] = expiries
+    if change.is_paused not in (None, roster.is_paused):
+        values["pause_rounds"] = (*roster.pause_rounds, round_number)
+    if change.extends_window:
+        values["extended_rounds"] = (*roster.extended_rounds, round_number + 1)
+    if change.replacement:
+        values["replacement_rounds"] = (*roster.replacement_rounds, round_number)
+    return msgspec.structs.replace(roster, pins=merge_pins(roster.pins, change.pins), **values)
+
+
 class _Draft:
+    """The fields of a Roster that grow with the fleet or the log are mutable here, and outdated in _roster."""
+
     def __init__(self, roster: Roster) -> None:
+        self._roster = roster
         self._members = dict(roster.by_id)
-        self._settings = roster.settings
         self._former_members = list(roster.former_members)
         self._versions = list(roster.list_versions())
         self._key_generations = dict(roster.key_generations)
-        self._pruned_round_count = roster.pruned_round_count
-        self._kept_record_count = roster.kept_record_count
-        self._timeline = roster.timeline
-        self._extended_rounds = roster.extended_rounds
-        self._replacement_rounds = roster.replacement_rounds
-        self._pins = roster.pins
-        self._expiries = roster.expiries
-        self._config = roster.config
-        self._pause_rounds = roster.pause_rounds
-        self._signing_keys = roster.signing_keys
-        self._outbound_only_sites = roster.outbound_only_sites
 
     def apply(self, change: Change, round_number: int) -> None:
-        self._apply_controls(change, round_number)
+        self._roster = roster = _apply_controls(self._roster, change, round_number)
         id_count = self._versions[-1].id_count
         for peer_id in change.removed:
             self._check_enrolled(peer_id)
@@ -236,72 +255,31 @@ class _Draft:
                 raise ValueError(f"the key generation of peer {peer_id} cannot decrease to {generation}")
             self._key_generations[peer_id] = generation
         if (count := change.pruned_round_count) is not None:
-            if not self._pruned_round_count <= count < round_number:
+            if not roster.pruned_round_count <= count < round_number:
                 raise ValueError(
-                    f"pruned_round_count must be from {self._pruned_round_count} to {round_number - 1}, "
+                    f"pruned_round_count must be from {roster.pruned_round_count} to {round_number - 1}, "
                     f"not {count}"
                 )
-            if (pinned_round := min(self._pins.values(), default=count)) < count:
+            if (pinned_round := min(roster.pins.values(), default=count)) < count:
                 raise ValueError(f"round {pinned_round} is pinned, so it cannot be pruned")
+            base_round = _compute_oldest_base_round(self._versions, roster.extended_rounds, round_number)
             # A prune of store version 2 may have deleted records inside the staleness window.
-            deleted_record_count = self._pruned_round_count - self._kept_record_count
-            base_round = _compute_oldest_base_round(self._versions, self._extended_rounds, round_number)
-            oldest_record_round = max(deleted_record_count, base_round)
-            self._pruned_round_count = count
-            self._kept_record_count = max(0, count - oldest_record_round)
-        self._timeline = change.timeline or self._timeline
-        if change.extends_window:
-            self._extended_rounds += (round_number + 1,)
-        if change.replacement:
-            self._replacement_rounds += (round_number,)
-        if change.outbound_only_sites is not None:
-            self._outbound_only_sites = change.outbound_only_sites
-        self._settings = change.settings or self._settings
-        self._versions.append(VersionParameters(round_number + 1, id_count, self._settings.max_staleness))
-
-    def _apply_controls(self, change: Change, round_number: int) -> None:
-        if change.signer and change.signer not in self._signing_keys.values():
-            raise ValueError("the signing key is revoked, or was never issued for this fleet")
-        old, new = self._settings, change.settings or self._settings
-        expiries = self._expiries + tuple(
-            msgspec.structs.replace(expiry, pinned_rounds=tuple(sorted(set(self._pins.values()))))
-            for expiry in old.list_expiries(round_number - 1)
-        )
-        if (old.keep_rounds, old.keep_every) != (new.keep_rounds, new.keep_every):
-            self._expiries = expiries
-        for number in (item for item in change.pins.values() if item is not None):
-            if number >= round_number:
-                raise ValueError(f"round {number} is not committed: the latest is {round_number - 1}")
-            if number < self._pruned_round_count or is_expired(number, expiries, self._pins):
-                raise ValueError(f"round {number} was pruned")
-        self._pins = merge_pins(self._pins, change.pins)
-        self._config = self._config if change.config is None else change.config
-        if change.is_paused not in (None, len(self._pause_rounds) % 2):
-            self._pause_rounds += (round_number,)
-        self._signing_keys = self._signing_keys if change.signing_keys is None else change.signing_keys
+            kept_count = max(0, count - max(roster.oldest_record_round, base_round))
+            self._roster = msgspec.structs.replace(
+                roster, pruned_round_count=count, kept_record_count=kept_count
+            )
+        self._versions.append(VersionParameters(round_number + 1, id_count, roster.settings.max_staleness))
 
     def _check_enrolled(self, peer_id: int) -> None:
         if peer_id not in self._members:
             raise ValueError(f"peer {peer_id} is not enrolled")
 
     def build_roster(self) -> Roster:
-        return Roster(
+        return msgspec.structs.replace(
+            self._roster,
             members=tuple(self._members.values()),
-            settings=self._settings,
             version=len(self._versions) - 1,
             former_members=tuple(self._former_members),
             versions=tuple(self._versions),
             key_generations=dict(sorted(self._key_generations.items())),
-            pruned_round_count=self._pruned_round_count,
-            timeline=self._timeline,
-            kept_record_count=self._kept_record_count,
-            extended_rounds=self._extended_rounds,
-            pins=self._pins,
-            expiries=self._expiries,
-            config=self._config,
-            is_paused=len(self._pause_rounds) % 2 == 1,
-            pause_rounds=self._pause_rounds,
-            signing_keys=self._signing_keys,
-            replacement_rounds=self._replacement_rounds,
-            outbound_only_sites=self._outbound_only_sites,
         )
