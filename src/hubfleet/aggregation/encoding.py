@@ -15,7 +15,7 @@ from hubfleet.aggregation.manifest import (
     compute_update_digest,
 )
 from hubfleet.codec.checksum import Checksum, ChecksumCalculator
-from hubfleet.codec.chunks import ChunkCodec
+from hubfleet.codec.chunks import ChunkCodec, Piece
 from hubfleet.codec.quantization import Rounding, compute_site_step_ratio
 from hubfleet.codec.recomputation import compute_verified_sum
 from hubfleet.ledger.bitmap import decode_bitmap, has_bit
@@ -107,7 +107,12 @@ class VectorCodec:
             return data
         return self.decode_chunks(chunks, chunk_layout.split_chunks(chunks, data))
 
-    def matches_checksum(self, chunks: range, values: Buffer, checksum: Checksum) -> bool:
+    def decode_pieces(self, chunks: range, encoded: Sequence[Buffer]) -> list[Piece]:
+        """Like decode_chunks, for a caller that needs no values."""
+        pairs = zip(chunks, encoded, strict=True)
+        return [piece for item in pairs for piece in self.chunk_codec.decode_pieces(*item)]
+
+    def matches_checksum(self, chunks: range, values: Buffer | list[Piece], checksum: Checksum) -> bool:
         offset = chunks.start * self.chunk_layout.chunk_size
         return not self.calculator.find_wrong_offsets(checksum, offset, values)
 
@@ -125,15 +130,18 @@ class VectorCodec:
         """
         offset = chunks.start * self.chunk_layout.chunk_size
         if is_single:
-            total: Buffer | None = next(iter(terms))[1]
+            total = next(iter(terms))[1]
         elif checksum and self.chunk_codec.are_rounded(chunks, checksum.variances):
             total = self.layout.sum_weighted(offset, terms)
         else:
-            total = compute_verified_sum(self.layout, offset, terms)
-        if total is None:
-            raise WrongSumError("two computations of its sum differ")
+            total = self.sum_twice(offset, terms)
         if checksum and not self.matches_checksum(chunks, total, checksum):
             raise WrongSumError("its sum does not match the updates' checksums")
+        return total
+
+    def sum_twice(self, offset: int, terms: Iterable[tuple[Coefficient, Buffer]]) -> Buffer:
+        if (total := compute_verified_sum(self.layout, offset, terms)) is None:
+            raise WrongSumError("two computations of its sum differ")
         return total
 
 

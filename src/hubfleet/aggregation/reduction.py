@@ -284,7 +284,15 @@ class ShardReducer:
         checksum = combine_checksums(
             [(pair, entry.manifest.get_checksum()) for pair, entry in pairs], store.calculator.are_statistics
         )
+        running_sums = store.prune_running_sums()
+
+        def finish_running_sums(read_chunks: Callable[[Entry, range], bytes]) -> Buffer:
+            total = b"".join(running_sums[index].compute_sum(pairs, read_chunks) for index in chunks)
+            return finish(chunks, store.codec.add_terms(chunks, [(1.0, total)], checksum, is_single=True))
+
         try:
+            if all(index in running_sums for index in chunks):
+                return await store.read_entries(finish_running_sums)
             return await sum_chunks(store, pairs, chunks, checksum, finish)
         except WrongSumError as error:
             raise RefusedError(str(error)) from error
@@ -296,9 +304,8 @@ class ShardReducer:
             raise RefusedError(f"{len(chunks)} chunks exceed the limit of {MAX_REQUEST_BYTES} bytes")
         entries = self._find_entries(request.terms, chunks)
 
-        def encode_terms(streams: Iterator[bytes]) -> bytes:
-            pairs = zip(entries, streams, strict=True)
-            vectors = [entry.chunk_layout.split_chunks(chunks, data) for entry, data in pairs]
+        def encode_terms(read_chunks: Callable[[Entry, range], bytes]) -> bytes:
+            vectors = [item.chunk_layout.split_chunks(chunks, read_chunks(item, chunks)) for item in entries]
             return msgspec.msgpack.encode(_EncodedSum(False, vectors))
 
         def encode_total(chunks: range, total: Buffer) -> Buffer:
@@ -308,6 +315,6 @@ class ShardReducer:
 
         is_rounded = any(entry.manifest.get_checksum().variances for entry in entries)
         is_short = is_rounded and sum(entry.chunk_layout.measure_chunks(chunks) for entry in entries) < size
-        if is_short and len(data := await store.read_entries(entries, chunks, encode_terms)) < size:
+        if is_short and len(data := await store.read_entries(encode_terms)) < size:
             return True, data
         return True, await self._sum_entries(request.terms, chunks, encode_total)

@@ -5,6 +5,7 @@ The space between them is a hole, or has the content of a reused file. The diges
 
 import asyncio
 import enum
+import itertools
 import logging
 import threading
 from collections.abc import Callable, Sequence
@@ -21,7 +22,8 @@ from hubfleet.aggregation.manifest import (
     compute_encoding_digest,
     compute_update_digest,
 )
-from hubfleet.codec.chunks import CorruptChunkError
+from hubfleet.aggregation.running_sum import RunningSum
+from hubfleet.codec.chunks import CorruptChunkError, Piece
 from hubfleet.errors import InvalidUpdateError
 from hubfleet.runtime.buffers import DIGEST_SIZE, Buffer
 from hubfleet.runtime.tasks import get_time
@@ -39,6 +41,8 @@ FIRST_SYNCING_STORE_VERSION = 3
 """Earlier versions named the file of an update before its fsync."""
 UPDATE_DIRECTORY = "updates"
 CHECKSUM_ERROR_REASON = "the vector does not match its checksum"
+MAX_RUNNING_SUM_BYTES = 32 * 2**20
+"""A small fleet has few batches and large shards, most chunks of which are therefore summed after the close."""
 
 
 class ReadBackError(CorruptionError):
@@ -86,6 +90,8 @@ class VectorFiles:
 
     def __init__(self, disk: Disk, codec: VectorCodec, peer_id: int) -> None:
         self.can_read = True
+        self.running_sums: dict[int, RunningSum[Entry]] = {}
+        """Of the entries of VectorKind.SHARD, by chunk index."""
         self._peer_id = peer_id
         self._disk = disk
         self._codec = codec
@@ -115,23 +121,34 @@ class VectorFiles:
             if all(map(entry.digests.__contains__, chunk_layout.get_blocks(range(index, index + 1))))
         ]
         while whole:
-            blocks = chunk_layout.get_blocks(
-                chunks := codec.chunk_layout.pop_chunks(whole, MAX_REQUEST_BYTES)
-            )
+            chunks = codec.chunk_layout.pop_chunks(whole, MAX_REQUEST_BYTES)
             try:
-                data = self.read_blocks(entry, blocks)
+                data = self.read_blocks(entry, chunk_layout.get_blocks(chunks))
             except OSError as error:
                 self.can_read = False
                 raise ReadBackError(f"it cannot read a vector that it has just written: {error}") from error
             self.can_read = True
             with self._verification_lock, suppress(CorruptChunkError):
-                if codec.matches_checksum(chunks, codec.decode_stream(chunk_layout, chunks, data), checksum):
+                pieces = codec.decode_pieces(chunks, chunk_layout.split_chunks(chunks, data))
+                if codec.matches_checksum(chunks, pieces, checksum):
+                    if entry.kind == VectorKind.SHARD:
+                        self._add_to_running_sums(entry, pieces)
                     entry.verified_chunks.update(chunks)
                     continue
             if entry.kind == VectorKind.UPDATE and entry.manifest.updates[0].peer == self._peer_id:
                 self.can_read = False
                 raise ReadBackError("the encoding of its own update does not match its checksum")
             raise CorruptionError(CHECKSUM_ERROR_REASON)
+
+    def _add_to_running_sums(self, entry: Entry, pieces: list[Piece]) -> None:
+        sums, size = self.running_sums, self._codec.chunk_layout.chunk_size
+        for index, group in itertools.groupby(pieces, lambda piece: piece.extent.start // size):
+            chunk, running_sum = list(group), sums.get(index)
+            if any(piece.step for piece in chunk) and (
+                running_sum or 2 * size * len(sums) < MAX_RUNNING_SUM_BYTES
+            ):
+                running_sum = running_sum or sums.setdefault(index, RunningSum(self._codec, index))
+                running_sum.add_term(entry, entry.manifest.sample_count, chunk)
 
     def read_blocks(self, entry: Entry, blocks: range) -> bytes:
         chunk_layout = entry.chunk_layout

@@ -13,15 +13,14 @@ import itertools
 import logging
 import math
 import posixpath
-from collections.abc import Callable, Coroutine, Iterator, Sequence
+from collections.abc import Callable, Coroutine, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import Any
 
 from hubfleet.aggregation.encoding import VectorCodec, WrongSumError
-from hubfleet.aggregation.manifest import (
-    Manifest,
-)
+from hubfleet.aggregation.manifest import Manifest
+from hubfleet.aggregation.running_sum import RunningSum
 from hubfleet.aggregation.site_tree import FAN_IN
 from hubfleet.aggregation.vector_files import (
     CHECKSUM_ERROR_REASON,
@@ -417,24 +416,28 @@ class VectorStore:
             else:
                 self.changed.notify()
 
-    async def read_entries(
-        self, entries: Sequence[Entry], chunks: range, consume: Callable[[Iterator[bytes]], ResultT]
-    ) -> ResultT:
-        """Return consume(the encoded chunks of each entry), computed in a thread. Raises OSError or WrongSumError.
+    def prune_running_sums(self) -> dict[int, RunningSum[Entry]]:
+        """Drop those with no entry or a removed one, which cannot be subtracted, and return the others."""
+        for index, running_sum in list(self._files.running_sums.items()):
+            if not (running_sum.terms and all(map(self.contains, list(running_sum.terms)))):
+                del self._files.running_sums[index]
+        return dict(self._files.running_sums)
+
+    async def read_entries(self, consume: Callable[[Callable[[Entry, range], bytes]], ResultT]) -> ResultT:
+        """Return consume(a function that reads encoded chunks), computed in a thread. Raises OSError or WrongSumError.
 
         A damaged entry is removed.
         """
         current: list[Entry] = []
 
-        def read_chunks() -> Iterator[bytes]:
-            for entry in entries:
-                current[:] = [entry]
-                data = self._files.read_blocks(entry, entry.chunk_layout.get_blocks(chunks))
-                entry.is_unreadable = False
-                yield data
+        def read_chunks(entry: Entry, chunks: range) -> bytes:
+            current[:] = [entry]
+            data = self._files.read_blocks(entry, entry.chunk_layout.get_blocks(chunks))
+            entry.is_unreadable = False
+            return data
 
         try:
-            return await self.run_on_disk(lambda: consume(read_chunks()))
+            return await self.run_on_disk(lambda: consume(read_chunks))
         except (WrongSumError, RoundingError, CorruptChunkError) as error:  # Each chunk was decoded before.
             self._context.faults.report_own_fault(error)
             raise WrongSumError(str(error)) from error
@@ -456,6 +459,7 @@ class VectorStore:
                 if not (entry.is_durable and entry.manifest.updates[0].id in self.closed_entries)
             ]
             self._context.tasks.spawn(self._remove_files(obsolete))
+            self.prune_running_sums()
             self.changed.notify()
 
     def remove_partial_copies(self) -> None:

@@ -4,7 +4,7 @@ Rounded chunks stay in memory. Exact ones are summed as they are sent, since the
 """
 
 import dataclasses
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Self
 
@@ -60,7 +60,7 @@ class WeightedSum:
             run = codec.encode_chunks(chunks, total, rounding)
             sizes[chunks.start : chunks.stop] = map(len, run.chunks)
             if run.checksum:
-                if not codec.matches_checksum(chunks, codec.decode_chunks(chunks, run.chunks), run.checksum):
+                if not codec.matches_checksum(chunks, codec.decode_pieces(chunks, run.chunks), run.checksum):
                     raise WrongSumError("the encoding of its sum does not match its checksum")
                 rounded_chunks.extend(run.chunks)
                 checksums.append(run.checksum)
@@ -77,7 +77,7 @@ class WeightedSum:
     async def read_chunks(self, store: VectorStore, chunks: range) -> Buffer:
         """Return the concatenation of the encoded chunks. See sum_chunks for errors."""
         if len(self.terms) == 1 and not self.rounded_chunks:
-            return await store.read_entries([self.terms[0][1]], chunks, next)
+            return await store.read_entries(lambda read_chunks: read_chunks(self.terms[0][1], chunks))
         sizes = self.manifest.chunk_sizes or store.chunk_layout.sizes
         parts = list(self.rounded_chunks[chunks.start : chunks.stop])
 
@@ -106,14 +106,14 @@ async def sum_chunks(
     """Return finish(chunks, the weighted sum of chunks), computed in a thread. Raises OSError or WrongSumError."""
     codec = store.codec
 
-    def add_terms(streams: Iterator[bytes]) -> ResultT:
+    def add_terms(read_chunks: Callable[[Entry, range], bytes]) -> ResultT:
         if not any(entry.chunk_layout.measure_chunks(chunks) for _, entry in terms):
             return finish(chunks, bytes(codec.chunk_layout.measure_chunks(chunks)))
         decoded = (
-            (coefficient, codec.decode_stream(entry.chunk_layout, chunks, data))
-            for (coefficient, entry), data in zip(terms, streams, strict=True)
+            (coefficient, codec.decode_stream(entry.chunk_layout, chunks, read_chunks(entry, chunks)))
+            for coefficient, entry in terms
         )
         is_single = len(terms) == 1 and terms[0][0] == 1.0
         return finish(chunks, codec.add_terms(chunks, decoded, checksum, is_single))
 
-    return await store.read_entries([entry for _, entry in terms], chunks, add_terms)
+    return await store.read_entries(add_terms)

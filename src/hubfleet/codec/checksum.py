@@ -12,7 +12,7 @@ This module shares no kernel with hubfleet.model, whose results it checks. See j
 
 import bisect
 import functools
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import pairwise
 from typing import Annotated, Self
 
@@ -20,7 +20,7 @@ import msgspec
 import numpy as np
 from blake3 import blake3
 
-from hubfleet.codec.chunks import MAX_EXACT_VALUE_COUNT
+from hubfleet.codec.chunks import MAX_EXACT_VALUE_COUNT, Piece
 from hubfleet.model.header import Array
 from hubfleet.model.layout import Coefficient, Layout
 from hubfleet.runtime.buffers import Buffer
@@ -113,23 +113,27 @@ class ChecksumCalculator:
         smallest_products = np.where(are_float64, 2.0**-1022, 2.0**-126 * WEIGHT_SCALE)
         self._absolute_errors = 4 * smallest_products * value_counts[: self.cell_count]
 
-    def _iterate_blocks(self, offset: int, data: Buffer) -> Iterator[tuple[int, Array, Array]]:
-        """Yield the cell, a float64 copy of the values, and the weights of each block of data, a range from offset."""
+    def _iterate_blocks(self, offset: int, sections: Iterable[Array]) -> Iterator[tuple[int, Array, Array]]:
+        """Yield the cell, a float64 copy and the weights of each block of the values or codes from offset."""
         weights = _generate_weights()
-        for values in self.layout.split_range(offset, data):
+        for values in sections:
             while len(values):
-                run = bisect.bisect_right(self._run_offsets, offset) - 1
-                run_length = (self._run_offsets[run + 1] - offset) // values.itemsize
-                count = min(len(values), run_length, WEIGHT_PERIOD)
-                first = offset // values.itemsize % WEIGHT_PERIOD
+                run, size = (
+                    bisect.bisect_right(self._run_offsets, offset) - 1,
+                    self.layout.get_value_size(offset),
+                )
+                count = min(len(values), (self._run_offsets[run + 1] - offset) // size, WEIGHT_PERIOD)
+                first = offset // size % WEIGHT_PERIOD
                 yield self._run_cells[run], values[:count].astype(np.float64), weights[first : first + count]
-                values, offset = values[count:], offset + count * values.itemsize
+                values, offset = values[count:], offset + count * size
 
     def measure_range(self, offset: int, data: Buffer) -> Array:
         """Return the cells of data, the range of a vector from offset. The cells of its pieces add up to them."""
         cells = np.zeros((self.cell_count, 2))
         with np.errstate(all="ignore"):
-            for cell, products, weights in self._iterate_blocks(offset, data):
+            for cell, products, weights in self._iterate_blocks(
+                offset, self.layout.split_range(offset, data)
+            ):
                 products *= weights  # The results of BLAS depend on the processor, and ids cover these.
                 cells[cell] += products.sum(), np.abs(products, out=products).sum()
         return cells
@@ -151,12 +155,15 @@ class ChecksumCalculator:
         errors: Array = self._relative_errors * checksum.cells[:, 1] + self._absolute_errors
         return checksum.level_count * errors
 
-    def find_wrong_offsets(self, checksum: Checksum, offset: int, data: Buffer) -> set[int]:
+    def find_wrong_offsets(self, checksum: Checksum, offset: int, data: Buffer | list[Piece]) -> set[int]:
         """Return the offsets of the chunks that do not match checksum. data has whole chunks, from offset."""
-        is_inside = (offset <= self._range_offsets) & (self._range_offsets < offset + len(data))
+        pieces = data if isinstance(data, list) else [Piece(range(offset, offset + len(data)), data)]
+        is_inside = (offset <= self._range_offsets) & (self._range_offsets < pieces[-1].extent.stop)
         projections = np.zeros(self.cell_count)
         with np.errstate(all="ignore"):
-            for cell, values, weights in self._iterate_blocks(offset, data):
-                projections[cell] += values @ weights
+            for extent, raw_values, step, codes in pieces:
+                sections = self.layout.split_range(extent.start, raw_values) if codes is None else [codes]
+                for cell, values, weights in self._iterate_blocks(extent.start, sections):
+                    projections[cell] += values @ weights * (step or 1)
         errors = np.abs(projections - checksum.cells[:, 0])
         return set(self._range_offsets[is_inside & ~(errors <= self.compute_tolerances(checksum))].tolist())

@@ -19,6 +19,7 @@ import numpy as np
 
 from hubfleet.codec import entropy, quantization
 from hubfleet.codec.quantization import Rounding
+from hubfleet.model.arithmetic import allocate_buffer
 from hubfleet.model.header import Array
 from hubfleet.model.layout import Layout
 from hubfleet.runtime.buffers import Buffer, compute_digest
@@ -40,6 +41,16 @@ class EncodedChunk(NamedTuple):
     """Equal to what data decodes to."""
     variances: Array
     """The expected sum of the squared rounding errors, for each of ChunkCodec.rounded_tensor_names."""
+
+
+class Piece(NamedTuple):
+    """A rounded piece, or a run of raw or of all-zero ones."""
+
+    extent: range
+    """Its bytes in the vector."""
+    raw_values: Buffer = b""
+    step: float = 0.0
+    codes: Array | None = None
 
 
 class ChunkCodec:
@@ -73,9 +84,18 @@ class ChunkCodec:
         ]
         return bool(variances and indices.min() >= 0 and np.frombuffer(variances, "<f8")[indices].all())
 
+    def split_ranges(self, index: int) -> tuple[list[range], list[range]]:
+        """Return the bytes of each float32 piece that a Rounding applies to, and those of each run of other pieces."""
+        tensors, bounds = self._list_pieces(index)
+        are_rounded = (self._rounded_indices[tensors] >= 0) & (
+            self._starts[tensors] >= self.layout.float64_size
+        )
+        runs = list(_iterate_runs(are_rounded.tolist(), [index * self.chunk_size + item for item in bounds]))
+        return [range(*run[1:]) for run in runs if run[0]], [range(*run[1:]) for run in runs if not run[0]]
+
     def _get_values(self, index: int, data: Buffer, start: int, stop: int) -> Array:
-        dtype = np.dtype("<f8" if index * self.chunk_size + start < self.layout.float64_size else "<f4")
-        return np.frombuffer(data, dtype, (stop - start) // dtype.itemsize, start)
+        size = self.layout.get_value_size(index * self.chunk_size + start)
+        return np.frombuffer(data, f"<f{size}", (stop - start) // size, start)
 
     def _find_nonzero_pieces(self, index: int, values: Buffer, bounds: list[int]) -> Array:
         words, indices = np.frombuffer(values, "<u4"), np.array(bounds[:-1]) // 4
@@ -115,8 +135,11 @@ class ChunkCodec:
             return EncodedChunk(b"", bytes(len(values)), variances)
 
         runs = list(_iterate_runs(table.tolist(), bounds))
-        raw_runs = [source[start:stop] for kind, start, stop in runs if kind == _RAW]
-        output, encoded_codes = _assemble_raw_values(runs, raw_values := b"".join(raw_runs)), b""
+        raw_values = b"".join(source[start:stop] for kind, start, stop in runs if kind == _RAW)
+        output, encoded_codes = allocate_buffer(len(values)), b""
+        for kind, start, stop in runs:
+            if kind in (_ZERO, _RAW):
+                output[start:stop] = source[start:stop] if kind else bytes(stop - start)
         if rounding and steps:
             rng = np.random.Generator(np.random.SFC64([int.from_bytes(compute_digest(rounding.seed)), index]))
             codes, code_count = np.empty(len(values) // 4, np.int16), 0
@@ -135,19 +158,31 @@ class ChunkCodec:
 
     def decode(self, index: int, data: Buffer) -> Buffer:
         """Return the values of a chunk. Raises CorruptChunkError. Only a raw value can be a NaN or an infinity."""
-        _, bounds = self._list_pieces(index)
-        if len(data) == bounds[-1]:
+        pieces, offset = self.decode_pieces(index, data), index * self.chunk_size
+        if len(data) == (size := pieces[-1].extent.stop - offset):
             return data
-        if not len(data):
-            return bytes(bounds[-1])
+        output = allocate_buffer(size)
+        for extent, raw_values, step, codes in pieces:
+            start, stop = extent.start - offset, extent.stop - offset
+            if codes is None:
+                output[start:stop] = raw_values or bytes(len(extent))
+            else:
+                quantization.scale_codes(codes, step, self._get_values(index, output, start, stop))
+        return output
+
+    def decode_pieces(self, index: int, data: Buffer) -> list[Piece]:
+        """Like decode, but the codes are not multiplied by their steps."""
+        (_, bounds), offset = self._list_pieces(index), index * self.chunk_size
+        if len(data) in (0, bounds[-1]):
+            return [Piece(range(offset, offset + bounds[-1]), data)]
         if not _HEADER.size < len(data) < bounds[-1]:
             raise CorruptChunkError(f"chunk {index} of {bounds[-1]} bytes has an encoding of {len(data)}")
         try:
-            return self._decode_pieces(index, memoryview(data), bounds)
+            return list(self._iterate_pieces(memoryview(data), [offset + item for item in bounds]))
         except ValueError as error:
             raise CorruptChunkError(f"chunk {index} is corrupt: {error}") from error
 
-    def _decode_pieces(self, index: int, data: memoryview, bounds: list[int]) -> Buffer:
+    def _iterate_pieces(self, data: memoryview, bounds: list[int]) -> Iterator[Piece]:
         frame_size, code_size = _HEADER.unpack_from(data)
         frame_end = _HEADER.size + frame_size
         table = entropy.decompress_frame(data[_HEADER.size : frame_end], 2 * (len(bounds) - 1))
@@ -156,39 +191,29 @@ class ChunkCodec:
         raw_size = sum(stop - start for kind, start, stop in runs if kind == _RAW)
         if frame_end + code_size + raw_size != len(data):
             raise ValueError(f"its raw pieces have {len(raw_values)} bytes, expected {raw_size}")
-        output = _assemble_raw_values(runs, raw_values)
-        pieces = [
-            (kind, self._get_values(index, output, start, stop))
+        counts = [
+            0 if kind in (_ZERO, _RAW) else (stop - start) // self.layout.get_value_size(start)
             for kind, start, stop in runs
-            if kind not in (_ZERO, _RAW)
         ]
-        if pieces:
-            code_count = sum(len(values) for _, values in pieces)
-            codes = entropy.decode_codes(data[frame_end : frame_end + code_size], code_count)
-            for kind, values in pieces:
+        if any(counts):
+            codes = entropy.decode_codes(data[frame_end : frame_end + code_size], sum(counts))
+        for (kind, start, stop), count in zip(runs, counts, strict=True):
+            if count:
                 (step,) = struct.unpack("<f", (kind << 16).to_bytes(4, "little"))
                 if not quantization.MIN_STEP <= step <= quantization.MAX_STEP:
                     raise ValueError(f"the step {step:g} is out of range")
-                quantization.scale_codes(codes[: len(values)], step, values)
-                codes = codes[len(values) :]
-        return output
+                yield Piece(range(start, stop), b"", step, codes[:count])
+                codes = codes[count:]
+            else:
+                size = stop - start if kind == _RAW else 0
+                yield Piece(range(start, stop), raw_values[:size])
+                raw_values = raw_values[size:]
 
 
 def _iterate_runs(table: list[int], bounds: list[int]) -> Iterator[tuple[int, int, int]]:
     """Yield the uint16 and the byte range of each rounded piece, and of each longest run of zero or of raw ones."""
-    start = 0
+    start = bounds[0]
     for kind, next_kind, stop in zip(table, [*table[1:], None], bounds[1:], strict=True):
         if kind != next_kind or kind not in (_ZERO, _RAW):
             yield kind, start, stop
             start = stop
-
-
-def _assemble_raw_values(runs: list[tuple[int, int, int]], raw_values: Buffer) -> memoryview:
-    """Return the bytes of a chunk whose rounded pieces are still to be written."""
-    output, remaining = np.empty(runs[-1][2], np.uint8), np.frombuffer(raw_values, np.uint8)
-    for kind, start, stop in runs:
-        if kind == _ZERO:
-            output[start:stop] = 0
-        elif kind == _RAW:
-            output[start:stop], remaining = remaining[: stop - start], remaining[stop - start :]
-    return output.data

@@ -55,18 +55,19 @@ def encode_codes(codes: Array) -> bytes:
     bit_count = next(count for count, limit in _MAX_MEAN_SQUARE_BY_BIT_COUNT.items() if mean_square <= limit)
     escape, part_count = 2**bit_count - 1, 8 // bit_count
     shifted = (codes + escape // 2).view(np.uint16)  # A code below the range wraps around to above it.
-    escaped = codes[np.flatnonzero(shifted >= escape)].astype("<i2")
+    indices = np.flatnonzero(shifted >= escape)
     parts = np.zeros((part_count, -(-len(codes) // part_count)), np.uint8)
-    parts.reshape(-1)[: len(codes)] = np.minimum(shifted, escape, out=shifted)
+    parts.reshape(-1)[: len(codes)] = shifted
+    parts.reshape(-1)[indices] = escape
     for index in range(1, part_count):
         parts[0] |= parts[index] * np.uint8(1 << bit_count * index)
     frame = compress_frame(parts[0].data)
-    byte_planes = escaped.view(np.uint8).reshape(-1, 2).T.tobytes()
+    byte_planes = codes[indices].astype("<i2").view(np.uint8).reshape(-1, 2).T.tobytes()
     return b"".join([_HEADER.pack(bit_count, len(frame)), frame, compress_frame(byte_planes)])
 
 
 def decode_codes(data: memoryview, count: int) -> Array:
-    """Return count int16 codes. Raises ValueError."""
+    """Return count codes, as int8 if they fit and otherwise as int16. Raises ValueError."""
     if len(data) < _HEADER.size:
         raise ValueError(f"the codes have only {len(data)} bytes")
     bit_count, frame_size = _HEADER.unpack_from(data)
@@ -77,11 +78,17 @@ def decode_codes(data: memoryview, count: int) -> Array:
         decompress_frame(data[_HEADER.size : frame_end], -(-count // part_count)), np.uint8
     )
     parts = np.empty((part_count, len(packed)), np.uint8)
-    for index, part in enumerate(parts):
-        np.bitwise_and(packed // np.uint8(1 << bit_count * index), escape, out=part)
+    parts[0] = packed
+    for index in range(1, part_count):  # Unlike a shift of bytes, their division is vectorized.
+        np.floor_divide(packed, np.uint8(1 << bit_count * index), out=parts[index])
+    parts[:-1] &= escape
     symbols = parts.reshape(-1)[:count]
     indices = np.flatnonzero(symbols == escape)
     low, high = np.frombuffer(decompress_frame(data[frame_end:], 2 * len(indices)), np.uint8).reshape(2, -1)
-    codes: Array = np.subtract(symbols, escape // 2, dtype=np.int16)
-    codes[indices] = (high.astype(np.uint16) << 8 | low).view(np.int16)
+    escaped = (high.astype(np.uint16) << 8 | low).view(np.int16)
+    symbols -= escape // 2
+    codes: Array = symbols.view(np.int8)
+    if not np.array_equal(low.view(np.int8), escaped):
+        codes = codes.astype(np.int16)
+    codes[indices] = escaped
     return codes

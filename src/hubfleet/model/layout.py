@@ -254,10 +254,14 @@ class Layout:
             magnitudes.append(float(values[3 * len(values) // 4]))
         return tuple(magnitudes)
 
+    def get_value_size(self, offset: int) -> int:
+        return 8 if offset < self.float64_size else 4
+
     def count_range_values(self, offset: int, size: int) -> tuple[int, int]:
         """Return the numbers of float64 and float32 values in a range of a vector. Raises ValueError."""
         float64_size = min(size, max(0, self.float64_size - offset))
-        if not 0 <= offset <= offset + size <= self.vector_size or offset % 8 or float64_size % 8 or size % 4:
+        is_aligned = not (offset % self.get_value_size(offset) or float64_size % 8 or size % 4)
+        if not (is_aligned and 0 <= offset <= offset + size <= self.vector_size):
             raise ValueError(
                 f"offset {offset} and size {size} are not an aligned range of {self.vector_size} bytes"
             )
