@@ -19,16 +19,17 @@ from hubfleet.api.monitoring.access import build_dashboard_url
 from hubfleet.api.monitoring.diagnosis import Observation
 from hubfleet.api.monitoring.fleet_status import FleetStatus
 from hubfleet.api.monitoring.overview import build_overview
-from hubfleet.api.monitoring.round_log import RoundLog
+from hubfleet.api.monitoring.round_log import RECENT_ROUND_COUNT, RoundLog
 from hubfleet.api.monitoring.routes import list_monitoring_routes
 from hubfleet.api.monitoring.views import Overview
 from hubfleet.api.schema import Status
 from hubfleet.api.server import serve_api
 from hubfleet.consensus.messages import Condition
-from hubfleet.ledger.bitmap import encode_bitmap, make_bitmap
+from hubfleet.coordinator.round_recorder import RoundRecorder
+from hubfleet.ledger.bitmap import encode_bitmap, has_bit, make_bitmap
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.ledger import Ledger
-from hubfleet.ledger.record import Batch, Commit, Rejection, Update
+from hubfleet.ledger.record import Batch, Commit, EncodedRecord, Rejection, Update
 from hubfleet.ledger.roster import Member, Roster, Settings
 from hubfleet.runtime.tasks import Signal
 from testbed.scenario import FleetTable, build_sites
@@ -36,32 +37,41 @@ from testbed.scenario import FleetTable, build_sites
 SITES_PATH = Path(__file__).parent / "fleets" / "sites-4000.csv"
 API_TOKEN = "generated"
 SAMPLE_COUNT = 7
+TRAFFIC_REPORT_COUNT = (
+    20  # The responses with a site's total in a round, most of them during the dissemination.
+)
 
 
 class GeneratedMonitor:
     """Stands in for FleetMonitor. Site i is down for the last i rounds if i is a multiple of 10 up to 200.
 
-    Each round rejects 3 updates, and every 7th peer has a deferred update. text is appended to every
-    name, metric name and reason.
+    Each round rejects 3 updates, and every 7th peer has a deferred update. Site 33 is slow, site 77 has a high
+    loss, and site 111 a large bill. text is appended to every name, metric name and reason.
     """
 
     def __init__(self, round_count: int, text: str = "") -> None:
         self.build_seconds: list[float] = []
+        self.recorder_seconds: list[float] = []
         self._text = text
         self._rng = random.Random(0)
         sites = [site.name + text for site in build_sites(FleetTable(sites_file=str(SITES_PATH)))
                  for _ in range(site.peer_count)]  # fmt: skip
         members = tuple(Member(index, f"p{index}{text}", site, "") for index, site in enumerate(sites))
         ledger = Ledger.from_genesis(Genesis.create(b"fleet id", Roster(members, Settings()), bytes(64)))
-        self._context = SimpleNamespace(ledger=ledger, ledger_changed=Signal())
+        self.context = SimpleNamespace(ledger=ledger, roster=ledger.roster, ledger_changed=Signal())
         self._round_log = RoundLog(
-            SimpleNamespace(context=self._context, catch_up=SimpleNamespace(has_read_quorum=True))
+            SimpleNamespace(
+                context=self.context,
+                catch_up=SimpleNamespace(has_read_quorum=True),
+                follower=SimpleNamespace(accept_seconds=1.0),
+            )
         )
+        self._time = time.time() - 300 * round_count
         for rounds_left in range(round_count, 0, -1):
             self._commit_round(rounds_left)
 
     def _commit_round(self, rounds_left: int) -> None:
-        ledger = self._context.ledger
+        ledger = self.context.ledger
         live_peers = [
             peer_id
             for index, peer_ids in enumerate(ledger.roster.by_site.values())
@@ -82,11 +92,42 @@ class GeneratedMonitor:
             },
             live_peers=make_bitmap(live_peers),
         )
-        self._context.ledger = ledger.advance(Commit(record, record.live_peers))
-        self._context.ledger_changed.notify()
+        record = self._attach_report(record)
+        self.context.ledger = ledger.advance(Commit(record, record.live_peers))
+        self.context.ledger_changed.notify()
+
+    def _attach_report(self, record: EncodedRecord) -> EncodedRecord:
+        ledger, rng, open_time = self.context.ledger, self._rng, self._time + 240
+        arrivals, traffic = [], []
+        for index, (site, peer_ids) in enumerate(ledger.roster.by_site.items()):
+            size = round(record.round * (9e8 if index == 111 else 8e7 + 1e4 * index))
+            traffic.append((site, size, size))
+            if has_bit(record.live_peers, peer_ids[0]):
+                factor = 3.0 if index == 77 else rng.uniform(0.9, 1.1)
+                metrics = {name: (factor * value, 10) for name, value in record.body.metrics.items()}
+                request = SimpleNamespace(manifest=SimpleNamespace(id=site), site_metrics={site: metrics})
+                arrivals.append((open_time + rng.uniform(-20, 60 if index == 33 else 5), request))
+        close_time = max(arrival_time for arrival_time, _ in arrivals)
+        inputs = SimpleNamespace(submitted_ids=tuple(ledger.roster.by_site), metrics=record.body.metrics)
+        start_time = time.process_time()
+        timing = SimpleNamespace(ledger=ledger, commit_time=self._time, open_time=open_time)
+        recorder = RoundRecorder(timing, None, self._time)
+        recorder.parent_accept_seconds = 1.0
+        recorder.record_phase("collect", self._time + 1)
+        for arrival_time, request in arrivals:
+            recorder.record_submission(request, arrival_time)
+        recorder.record_phase("reduce", close_time)
+        recorder.record_phase("disseminate", close_time + 2)
+        for _ in range(TRAFFIC_REPORT_COUNT):
+            recorder.record_traffic(traffic)
+        recorder.last_peers["disseminate"] = [rng.choice(record.updates).peer]
+        self._time = close_time + rng.uniform(10, 20)
+        record = recorder.attach_report(record, inputs, record.live_peers, self._time - 1)
+        self.recorder_seconds.append(time.process_time() - start_time)
+        return record
 
     async def fetch_overview(self) -> Overview:
-        ledger = self._context.ledger
+        ledger = self.context.ledger
         roster, live_peers = ledger.roster, encode_bitmap(ledger.record.live_peers)
         hubs = [member.name for member in roster.members[::200]]
         status = Status(
@@ -97,9 +138,9 @@ class GeneratedMonitor:
         notices += [(peer_id, Condition.TRAINER_ERROR, 0) for peer_id in range(1, 4000, 150)]
         fleet_status = FleetStatus(ledger.round + 1, live_peers, live_peers, tuple(notices))
         start_time = time.perf_counter()
-        overview = build_overview(
-            Observation(status, ledger, fleet_status, None, 0.0, 0.0), self._round_log, ()
-        )
+        recent_rounds = self._round_log.list_entries(RECENT_ROUND_COUNT)
+        observation = Observation(status, ledger, fleet_status, None, 0.0, 0.0, recent_rounds=recent_rounds)
+        overview = build_overview(observation, self._round_log, ())
         self.build_seconds.append(time.perf_counter() - start_time)
         return overview
 
@@ -150,6 +191,9 @@ def main() -> None:
     assert {sample["site_count"] for sample in samples} == {300}
     series = {name: [sample[name] for sample in samples] for name in samples[0]}
     series["build_overview_ms"] = [1000 * seconds for seconds in monitor.build_seconds]
+    series["coordinator_cpu_ms"] = [1000 * seconds for seconds in monitor.recorder_seconds]
+    record = monitor.context.ledger.record
+    series |= {"record_bytes": [len(record.data)], "report_bytes": [len(record.body.report)]}
     print(
         json.dumps({name: {"p50": statistics.median(row), "max": max(row)} for name, row in series.items()})
     )

@@ -132,6 +132,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Whole sites have missed the roll call for 15 minutes.
+      - alert: HubfleetSiteIdle
+        expr: >
+          max by (job, site) (hubfleet_site_included_ratio and on (job, instance)
+            (hubfleet_round >= on (job) group_left job:hubfleet_round:max and hubfleet_round_updates > 0)) == 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: For 30 minutes, rounds have included updates, and none of {{ $labels.site }}.
       - alert: HubfleetPeerFenced
         expr: hubfleet_fenced == 1
         for: 15m

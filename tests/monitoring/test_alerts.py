@@ -85,7 +85,14 @@ CASES = {
     "slow round": (*[{"hubfleet_round": change_at(31, 1, 2)}] * 2, []),
     "empty rounds": ({"hubfleet_round_updates": 0}, ISOLATED, ["EmptyRounds"]),
     "paused": (
-        *[{"hubfleet_round_updates": 0, "hubfleet_paused": 1, "hubfleet_held_update_staleness_rounds": 6}]
+        *[
+            {
+                "hubfleet_round_updates": 0,
+                "hubfleet_paused": 1,
+                "hubfleet_held_update_staleness_rounds": 6,
+                'hubfleet_site_included_ratio{site="a"}': 0,
+            }
+        ]
         * 2,
         [],
     ),
@@ -113,6 +120,8 @@ CASES = {
     "alternating disk error": ({"hubfleet_storage_failing": [1, 0] * MINUTE_COUNT}, {}, ["StorageFailing"]),
     "single disk error": ({"hubfleet_storage_failing": [0] * (MINUTE_COUNT - 2) + [1, 0, 0]}, {}, []),
     "absent site": ({"hubfleet_absent_sites": 1}, {}, ["SitesAbsent"]),
+    "idle site": ({'hubfleet_site_included_ratio{site="a"}': 0}, {}, ["SiteIdle"]),
+    "late site": ({'hubfleet_site_included_ratio{site="a"}': ([0] * 10 + [1] * 5) * 3}, {}, []),
     "suspended": ({"hubfleet_suspended": 1}, {}, ["PeerSuspended"]),
     "suspended during a recovery": ({"hubfleet_suspended": change_at(38, 0, 1)}, {}, []),
     "fenced": ({"hubfleet_fenced": 1}, {}, ["PeerFenced"]),
@@ -184,7 +193,8 @@ def test_real_peer_serves_every_metric_of_the_rules_and_the_manual():
     with run_fleet("noop", round_period=0.2) as fleet:
         fleet.clients[0].wait_for_round(2)
         text = fleet.clients[0].get_metrics()
-        samples = [sample for family in text_string_to_metric_families(text) for sample in family.samples]
+        families = list(text_string_to_metric_families(text))
+        samples = [sample for family in families for sample in family.samples]
         values = {sample.name: sample.value for sample in samples}
         model_hash = fleet.clients[0].get_round(int(values["hubfleet_round"])).model_hash
     assert values["hubfleet_model_fingerprint"] == int(model_hash[:12], 16)
@@ -196,7 +206,7 @@ def test_real_peer_serves_every_metric_of_the_rules_and_the_manual():
     manual = (ROOT / "docs" / "monitoring.md").read_text()
     served_names = {
         re.sub("_(bucket|sum|count)$", "", name) for name in values if not name.endswith("_created")
-    }
+    } | {family.name for family in families if not family.samples}
     assert set(re.findall(r"`(hubfleet_\w+)", manual)) == {
         n for n in served_names if n.startswith("hubfleet_")
     }

@@ -189,10 +189,17 @@ def test_4000_peers_with_markup_in_every_name(browser):
         )
         assert list_texts(browser, "#issue-note") == [f"showing 200 of {572 + 3 * 48}"]
 
+        for column, site in ((6, "yard033"), (9, "yard111"), (10, "yard077")):
+            browser.find_element(By.CSS_SELECTOR, f"#statistics th:nth-child({column}) button").click()
+            assert list_texts(browser, "#statistics tr:nth-child(2) td")[0] == site + MARKUP
+            assert list_texts(browser, f"#statistics tr:nth-child(2) td:nth-child({column}) mark")
+        assert f"yard033{MARKUP}" in list_texts(browser, "#rounds td:last-child")
+
         browser.find_element(By.ID, "site-filter").send_keys("YARD020")
         browser.find_element(By.CSS_SELECTOR, "#sites button").click()
         (detail,) = list_texts(browser, "#site-detail")
-        assert detail.startswith(f"yard020{MARKUP}: unreachable") and detail.endswith("20 rounds behind")
+        assert detail.startswith(f"yard020{MARKUP}: unreachable") and " · 20 rounds behind · " in detail
+        assert " and 32 more down since " in detail
 
         for selector in (
             "#viewpoint",

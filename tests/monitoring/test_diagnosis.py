@@ -182,7 +182,9 @@ def test_waiting_for_updates_names_the_sites_since_a_relay_holds_back_the_fast_p
         health = fleet.fetch_health(fleet.hosts[0])
         assert (health.level, health.phase) == ("healthy", "waiting_for_updates")
         assert health.progress.startswith("round 3 waits at most 8 min ")
-        assert health.progress.endswith(" more for updates from 2 sites (s0, s1)")
+        assert health.progress.endswith(
+            " more for updates from 2 sites (s0, s1), still training: p0, p1, p2, p3, p4"
+        )
 
 
 def test_overview_shows_lag_and_deferred_updates_on_both_sides_and_their_late_inclusion():
@@ -223,7 +225,7 @@ def test_restarted_peer_fetches_the_earlier_rounds_once_somebody_watches():
         assert [summary.update_count for summary in rounds[:8]] == [
             len(fleet.simulation.history.views[number].updates) for number in range(1, 9)
         ]
-        assert rounds[0].interval_seconds is None and rounds[10].interval_seconds == pytest.approx(10, abs=4)
+        assert [item.times.duration_seconds for item in rounds[2:11]] == [pytest.approx(10, abs=4)] * 9
 
 
 def test_all_peers_asking_at_once_cost_one_request_each_at_most(monkeypatch):
@@ -366,8 +368,10 @@ def test_full_archive_is_no_stall_while_a_cleanup_can_end_it(seed):
 
 
 @pytest.mark.parametrize("is_parent", [False, True])
-def test_problem_of_a_peer_that_falls_silent_is_named_until_it_is_unreachable(is_parent):
+def test_problem_of_a_peer_that_falls_silent_is_named_until_it_is_unreachable(is_parent, monkeypatch):
     """is_parent says that the observer's link towards the coordinator leads to the peer."""
+    # Until the others have withdrawn their errors, a list of 5 names may omit the peer.
+    monkeypatch.setattr("hubfleet.api.monitoring.diagnosis.format_list", ", ".join)
     with run_fleet(3, 2, 2, round_period=60.0) as fleet:
         fleet.fail_trainers(*fleet.hosts)
         fleet.simulation.run_for(20)

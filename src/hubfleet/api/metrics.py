@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterator
-from typing import get_args, get_type_hints
+from typing import Any, get_args, get_type_hints
 
 from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessCollector
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
@@ -10,6 +10,12 @@ from prometheus_client.registry import Collector
 
 from hubfleet.aggregation.vector_store import VectorKind
 from hubfleet.api.monitoring.diagnosis import is_locked_out, list_absent_sites
+from hubfleet.api.monitoring.statistics import (
+    RoundEntry,
+    compute_down_times,
+    compute_site_statistics,
+)
+from hubfleet.ledger.round_report import RoundReport
 from hubfleet.peer.peer import Peer
 from hubfleet.runtime.tasks import get_time
 from hubfleet.views import StatusView
@@ -19,6 +25,54 @@ _ROLES = ("coordinator", "hub", "relay")
 _EXPIRY_NOTICE_SECONDS = 300.0  # It spans several scrapes, and the first heartbeats of a ballot.
 _FINGERPRINT_HEX_DIGITS = 12  # 48 bits, which a float64 sample holds exactly.
 _SECONDS_BUCKETS = (0.1, 0.25, 0.5, 1, 2.5, 5, 10, 30, 60, 120, 180, 300, 360, 600, 1800, 3600)
+_SITE_METRICS = (
+    ("included_share", "site_included_ratio", "Share of the site's peers with an included update."),
+    ("late_share", "site_late_ratio", "Share of the site's peers with an included late update."),
+    ("max_arrival_seconds", "site_arrival_seconds", "From the opening until the site's last batch."),
+    ("last_count", "site_last", "1 if the site arrived last, or the round closed without it."),
+    ("wan_sent_bytes", "site_wan_sent_bytes_total", "Frame bytes sent to other sites."),
+    ("wan_received_bytes", "site_wan_received_bytes_total", "Frame bytes received from other sites."),
+)
+
+
+class RoundMetrics(Collector):
+    """The latest record's phases, and its figures for this peer's site or for all sites."""
+
+    def __init__(self, peer: Peer, has_all_sites: bool) -> None:
+        self._components = peer.components
+        self._has_all_sites = has_all_sites
+
+    def collect(self) -> Iterator[Metric]:
+        record, roster = self._components.context.ledger.record, self._components.context.roster
+        report = RoundReport.decode(record.body.report)
+        entry = RoundEntry.from_record(record)
+        times = entry.compute_times(self._components.follower.accept_seconds)
+        names = roster.by_site.keys() & (
+            report.sites if self._has_all_sites else [self._components.context.member.site]
+        )
+        sites = compute_site_statistics(roster, [entry], RoundReport(), names)
+        outages = compute_down_times(report, roster, None).items()
+        samples: dict[tuple[str, ...], list[tuple[Any, ...]]] = {
+            ("round_phase_seconds", "Duration of a phase.", "phase"): [*times.phase_seconds.items()],
+            ("round_waited_for", "1 for a site that ended the slowest phase.", "phase", "site"): [
+                (times.slowest_phase, site, 1) for site in times.waited_for
+            ],
+            ("site_metric", "Mean of a training metric.", "site", "name"): [
+                (site.name, *item) for site in sites for item in site.metrics.items()
+            ],
+            ("peer_down_since_timestamp_seconds", "When a round last heard the peer.", "site", "peer"): [
+                (site, name, time) for name, time in outages if (site := roster.by_name[name].site) in names
+            ],
+        }
+        for field, name, description in _SITE_METRICS:
+            samples[name, description, "site"] = [(site.name, getattr(site, field)) for site in sites]
+        for (name, description, *labels), rows in samples.items():
+            family_type = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
+            family = family_type(f"hubfleet_{name}", description, labels=labels)
+            for *label_values, value in rows:
+                if value is not None:
+                    family.add_metric(label_values, value)
+            yield family
 
 
 class PeerMetrics(Collector):

@@ -38,7 +38,9 @@ _QUERY_ROUTES = frozenset(
     {
         "GET /v1/status",
         "HEAD /v1/status",
+        "GET /metrics",
         "GET /v1/members",
+        "GET /v1/sites",
         "GET /v1/recovery/survey",
         "POST /v1/updates",
         "POST /v1/skips",

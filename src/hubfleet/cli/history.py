@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from enum import StrEnum
 from pathlib import Path
-from typing import Annotated, NamedTuple, TypeAlias
+from typing import Annotated, NamedTuple, TypeAlias, get_args
 
 import msgspec
 import typer
@@ -16,6 +16,7 @@ import typer
 from hubfleet.api.admin_client import AdminClient
 from hubfleet.api.client.client import Client
 from hubfleet.api.client.probing_client import ProbingClient
+from hubfleet.api.monitoring.views import RoundTimes
 from hubfleet.cli.common import (
     JsonOption,
     PeerDirectoryOption,
@@ -25,6 +26,7 @@ from hubfleet.cli.common import (
     print_json,
     print_table,
 )
+from hubfleet.cli.status import format_time
 from hubfleet.errors import (
     ApiConnectionError,
     ConfigurationError,
@@ -33,12 +35,25 @@ from hubfleet.errors import (
     UnavailableError,
 )
 from hubfleet.ledger.record import parse_update_key
+from hubfleet.ledger.round_report import RoundPhase
 from hubfleet.provisioning.files import replace_path
 from hubfleet.runtime.text import format_list
 from hubfleet.views import IncludedUpdate, RoundView
 
 DEFAULT_ROUND_COUNT = 20
 FOLLOW_RETRY_SECONDS = 0.5
+PHASES = get_args(RoundPhase)
+ROUND_COLUMNS = {
+    "ROUND": 6,
+    "MODEL": 12,
+    **{name: len(name) for name in ("UPDATES", "CAPPED", "CLIPPED", "REJECTED")},
+    "TIME": 19,
+    **{name.upper(): len(name) for name in ("seconds", *PHASES)},
+    "WAITED FOR": 24,
+    "HUBS": 28,
+    "METRICS (evaluation is of ROUND - 1)": 0,
+}
+"""With their widths under --follow."""
 ROUND_ATTRIBUTE = "user.hubfleet.round"
 """The extended attribute by which a later export finds the round that an exported file has."""
 
@@ -84,16 +99,31 @@ def list_rounds(
     ] = False,
     as_json: JsonOption = False,
 ) -> None:
-    """List committed rounds with their hubs and metrics. Evaluation metrics describe the parent round's model."""
+    """List committed rounds with their times, hubs and metrics. Evaluation metrics describe the parent's model."""
     client = ProbingClient.from_peer_directory(peer_directory)
     missing_rounds: list[int] = []
     views = (_follow_rounds if follows else _fetch_rounds)(client, first_round, last_round, missing_rounds)
+    rounds = ((view, _fetch_times(client, view.round, follows)) for view in views)
+    rows = itertools.chain([tuple(ROUND_COLUMNS)], itertools.starmap(_format_round, rounds))
     if as_json:
-        for view in views:
-            print_json(view)
+        for view, times in rounds:
+            print_json(msgspec.structs.asdict(view) | msgspec.structs.asdict(times))
+    elif follows:
+        for row in rows:
+            cells = (escape_text(str("-" if cell is None else cell)) for cell in row)
+            print(*map(str.ljust, cells, ROUND_COLUMNS.values()), sep="  ", flush=True)
     else:
-        _print_round_table(views, follows)
+        print_table(rows)
     _check_listing_complete(missing_rounds)
+
+
+def _fetch_times(client: ProbingClient, round_number: int, follows: bool) -> RoundTimes:
+    """With follows, wait for a peer that has restarted since it sent the round."""
+    while follows:
+        with suppress(ApiConnectionError, NotFoundError):
+            return client.get_round_times(round_number)
+        time.sleep(FOLLOW_RETRY_SECONDS)
+    return client.get_round_times(round_number)
 
 
 def _follow_rounds(
@@ -116,35 +146,25 @@ def _follow_rounds(
         first_round += 1
 
 
-def _print_round_table(views: Iterator[RoundView], follows: bool) -> None:
-    header = (
-        "ROUND",
-        "MODEL",
-        "UPDATES",
-        "CAPPED",
-        "CLIPPED",
-        "REJECTED",
-        "HUBS",
-        "METRICS (evaluation is of ROUND - 1)",
+def _format_round(view: RoundView, times: RoundTimes) -> tuple[object, ...]:
+    """Return the cells of ROUND_COLUMNS."""
+    causes = [f"{format_list(times.waited_for, 3)} in {times.slowest_phase}"] if times.waited_for else []
+    if times.failed_sites and times.slowest_phase != "failover":
+        causes.append(f"{format_list(times.failed_sites, 3)} in failover")
+    durations = times.duration_seconds, *map(times.phase_seconds.get, PHASES)
+    return (
+        view.round,
+        view.model_hash[:12],
+        len(view.updates),
+        sum(update.capped_sample_count < update.sample_count for update in view.updates),
+        sum(update.clip_factor < 1 for update in view.updates),
+        len(view.rejected),
+        times.time and format_time(times.time),
+        *(None if seconds is None else f"{seconds:.1f}" for seconds in durations),
+        "; ".join(causes) or None,
+        format_list(view.hubs, 2) or None,
+        format_metrics(view.metrics) or None,
     )
-    rows = (
-        (
-            view.round,
-            view.model_hash[:12],
-            len(view.updates),
-            sum(update.capped_sample_count < update.sample_count for update in view.updates),
-            sum(update.clip_factor < 1 for update in view.updates),
-            len(view.rejected),
-            " ".join(view.hubs) or None,
-            format_metrics(view.metrics) or None,
-        )
-        for view in views
-    )
-    if follows:
-        for row in itertools.chain([header], rows):
-            print(*(str("-" if cell is None else cell).ljust(12) for cell in row), flush=True)
-    else:
-        print_table([header, *rows])
 
 
 def list_updates(

@@ -31,6 +31,7 @@ COMMANDS = {
     "status": Command("status", "show_status", "Show what a peer and its fleet are doing."),
     "dashboard": Command("status", "print_dashboard_link", "Print the link to a peer's dashboard."),
     "rounds": Command("history", "list_rounds", "List committed rounds."),
+    "sites": Command("sites", "list_sites", "Show each site's share, arrival times, WAN bytes and metrics."),
     "updates": Command("history", "list_updates", "List updates and their states."),
     "export": Command("history", "export_model", "Write a round's model as a safetensors file."),
     "tensors": Command("tensors", "list_tensors", "List the model's tensors, and which are statistics."),

@@ -1,20 +1,52 @@
 """The status and dashboard commands."""
 
+import time
+from collections.abc import Mapping
 from pathlib import Path
+from typing import Annotated
+
+import typer
 
 from hubfleet.api.client.probing_client import ProbingClient
 from hubfleet.api.monitoring.access import build_dashboard_url
+from hubfleet.api.monitoring.views import Health
 from hubfleet.cli.common import JsonOption, PeerDirectoryOption, escape_text, print_json, print_table
 from hubfleet.cli.disk_forecast import describe_disk
 from hubfleet.provisioning.peer_directory import PeerDirectory
+from hubfleet.runtime.text import format_list
 
 
-def show_status(peer_directory: PeerDirectoryOption = Path(), as_json: JsonOption = False) -> None:
+def format_time(unix_time: float) -> str:
+    return time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(unix_time))
+
+
+def describe_outages(down_since: Mapping[str, float]) -> str | None:
+    """The longest outage comes first."""
+    groups: dict[float, list[str]] = {}
+    for name, unix_time in sorted(down_since.items(), key=lambda item: item[::-1]):
+        groups.setdefault(unix_time, []).append(name)
+    return (
+        format_list([f"{format_list(names)} since {format_time(item)}" for item, names in groups.items()])
+        or None
+    )
+
+
+def show_status(
+    peer_directory: PeerDirectoryOption = Path(),
+    checks: Annotated[bool, typer.Option("--check", help="Exit with 1 unless the level is healthy.")] = False,
+    as_json: JsonOption = False,
+) -> None:
     """Show the state of a running peer, and what its fleet is waiting for."""
     health = ProbingClient.from_peer_directory(peer_directory).get_health()
     if as_json:
         print_json(health)
-        return
+    else:
+        _print_health(health)
+    if checks and health.level != "healthy":
+        raise typer.Exit(1)
+
+
+def _print_health(health: Health) -> None:
     print(escape_text(health.summary), end="\n\n")
     if health.trainer_warning:
         print(f"Warning: {escape_text(health.trainer_warning)}.", end="\n\n")
@@ -33,6 +65,7 @@ def show_status(peer_directory: PeerDirectoryOption = Path(), as_json: JsonOptio
             ("held updates", health.held_update_count),
             ("capped peers", " ".join(health.capped_peers) or None),
             ("clipped peers", " ".join(health.clipped_peers) or None),
+            ("down", describe_outages(health.down_since)),
             ("roster version", health.roster_version),
             ("disk", describe_disk(health)),
         ]

@@ -10,6 +10,7 @@ from hubfleet.consensus.paxos import Ballot, Vote, choose_later_vote
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap
 from hubfleet.ledger.record import Digest, RoundNumber
 from hubfleet.ledger.roster import MAX_PEER_ID, PeerId
+from hubfleet.ledger.round_report import SiteTraffic
 from hubfleet.overlay.plan import CandidateDelta, CandidateProgress, merge_progress
 from hubfleet.transport.channel import Message
 
@@ -173,6 +174,7 @@ class HeartbeatResponse(Message, frozen=True):
     """The fence of a responding peer cannot end before this round commits."""
     commit_milliseconds: Annotated[int, msgspec.Meta(ge=0)] = 0
     """With open_milliseconds, the maximum of the time since the previous round committed."""
+    site_traffic: tuple[SiteTraffic, ...] = ()
 
 
 def merge_responses(first: HeartbeatResponse, second: HeartbeatResponse) -> HeartbeatResponse:
@@ -199,6 +201,7 @@ def merge_responses(first: HeartbeatResponse, second: HeartbeatResponse) -> Hear
         merge_progress(first.candidate_progress, second.candidate_progress),
         first.has_pending_fence or second.has_pending_fence,
         max(first.commit_milliseconds, second.commit_milliseconds),
+        first.site_traffic + second.site_traffic,
     )
 
 

@@ -20,6 +20,7 @@ from hubfleet.consensus.state import DurableState
 from hubfleet.context import PeerContext
 from hubfleet.dissemination.records import RecordExchange
 from hubfleet.ledger.record import EncodedRecord
+from hubfleet.ledger.round_report import SiteTraffic
 from hubfleet.runtime.milestones import Milestone, log_milestone
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.store.files import RECENT_DIRECTORY
@@ -52,6 +53,7 @@ class Voter:
     ) -> None:
         self.get_contribution_flags: Callable[[], int] = lambda: 0
         self.list_notices: Callable[[], tuple[Notice, ...]] = lambda: ()
+        self.list_site_traffic: Callable[[Heartbeat], tuple[SiteTraffic, ...]] = lambda heartbeat: ()
         self._context = context
         self._follower = follower
         self._state = state
@@ -207,6 +209,7 @@ class Voter:
             archived_rounds=self._list_archived_rounds(),
             is_awaited=self._state.fence is not None and self._state.fence.highest_round == heartbeat.round,
             notices=self.list_notices(),
+            site_traffic=self.list_site_traffic(heartbeat),
             faulty_peers=self._context.faults.list_faulty_peers(),
             candidate_progress=self._disseminator.get_candidate_progress() if heartbeat.candidate else None,
             has_pending_fence=self._has_pending_fence(heartbeat),

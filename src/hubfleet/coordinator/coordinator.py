@@ -68,6 +68,8 @@ class Coordinator:
             may_raise_ballot,
             get_time(),
         )
+        self.round.recorder.clock_offset = context.get_unix_time() - get_time()
+        self.round.recorder.parent_accept_seconds = follower.accept_seconds
 
     def _extend_hubs(self, hubs: list[int], candidates: int) -> list[int]:
         """The election's own entries come first, since other peers may be unreachable or slow."""
@@ -205,6 +207,7 @@ class Coordinator:
     def on_response(self, response: HeartbeatResponse) -> None:
         notices = *response.notices, *((item, Condition.WRONG_RESULT, 0) for item in response.faulty_peers)
         self.notice_times.update(dict.fromkeys(notices, get_time()))
+        self.round.recorder.record_traffic(response.site_traffic)
         self.round.on_response(response, get_time())
         self.changed.notify()
 

@@ -26,11 +26,11 @@ class RoundRecorder:
         """The Unix time minus the monotonic time."""
         self.parent_accept_seconds: float | None = None
         self.last_peers: dict[RoundPhase, Iterable[int]] = {}
-        """See RoundReport.last_peers. Without an entry for collect, the latest batch gives it."""
+        """See RoundReport.last_sites."""
         self._timing = timing
         self._transitions: list[tuple[RoundPhase, float]] = [("prepare", -math.inf)]
-        self._submissions: dict[bytes, tuple[float, int, SiteMetrics]] = {}
-        """The first acceptance of each batch, one of its owners and its metrics, by manifest id."""
+        self._submissions: dict[bytes, tuple[float, SiteMetrics]] = {}
+        """The first acceptance of each batch and its metrics, by manifest id."""
         self._traffic: dict[str, tuple[int, int]] = {}
         if previous and previous.has_quorum:
             self._transitions = [("failover", -math.inf), ("prepare", now)]
@@ -40,8 +40,7 @@ class RoundRecorder:
         self._transitions.append((phase, now))
 
     def record_submission(self, request: Submit, now: float) -> None:
-        manifest = request.manifest
-        self._submissions.setdefault(manifest.id, (now, manifest.updates[0].peer, request.site_metrics))
+        self._submissions.setdefault(request.manifest.id, (now, request.site_metrics))
 
     def record_traffic(self, traffic: Iterable[SiteTraffic]) -> None:
         self._traffic.update((site, (sent, received)) for site, sent, received in traffic)
@@ -50,7 +49,7 @@ class RoundRecorder:
         self, record: EncodedRecord, inputs: RoundInputs, live_peers: int, now: float
     ) -> EncodedRecord:
         ledger, commit_time = self._timing.ledger, min(self._timing.commit_time, now)
-        parent = RoundReport.decode(ledger.record.body.report) or RoundReport(commit_time + self.clock_offset)
+        parent = RoundReport.decode(ledger.record.body.report)
         # A roster change can close a round before it opens.
         close_time = next((time for phase, time in self._transitions if phase == "reduce"), now)
         open_time = max(commit_time, min(self._timing.open_time, close_time))
@@ -60,9 +59,6 @@ class RoundRecorder:
             phase_seconds[phase] += max(0.0, end_time - max(start_time, open_time))
         submitted_ids = set(inputs.submitted_ids)
         submissions = [item for key, item in self._submissions.items() if key in submitted_ids]
-        last_peers = dict(self.last_peers)
-        if submissions and submissions[-1][0] > open_time and not last_peers.get("collect"):
-            last_peers["collect"] = [submissions[-1][1]]
         metric_names = sorted(inputs.metrics, key=lambda name: (len(name), name))
         del metric_names[max(1, MAX_METRIC_VALUE_COUNT // len(ledger.roster.by_site)) :]
         members, accept_seconds = ledger.roster.all_by_id, self.parent_accept_seconds
@@ -71,12 +67,12 @@ class RoundRecorder:
             {phase: round(1000 * seconds) for phase, seconds in phase_seconds.items()},
             None if accept_seconds is None else round(1000 * accept_seconds),
             {
-                phase: tuple({members[item].site: item for item in peer_ids if item in members}.values())
-                for phase, peer_ids in last_peers.items()
+                phase: tuple(sorted({members[item].site for item in peer_ids if item in members}))
+                for phase, peer_ids in self.last_peers.items()
             },
             tuple(metric_names),
             self._build_sites(parent, submissions, metric_names, open_time),
-            _list_outages(parent, ledger.roster.bitmap & ~live_peers),
+            _list_outages(parent, commit_time + self.clock_offset, ledger.roster.bitmap & ~live_peers),
         )
         return EncodedRecord.encode(
             msgspec.structs.replace(record.body, report=msgspec.msgpack.encode(report))
@@ -85,7 +81,7 @@ class RoundRecorder:
     def _build_sites(
         self,
         parent: RoundReport,
-        submissions: Iterable[tuple[float, int, SiteMetrics]],
+        submissions: Iterable[tuple[float, SiteMetrics]],
         metric_names: list[str],
         open_time: float,
     ) -> dict[str, SiteReport]:
@@ -93,7 +89,7 @@ class RoundRecorder:
         sums = [[0.0] * len(metric_names) for _ in indexes]
         counts = [[0] * len(metric_names) for _ in indexes]
         arrivals = {}
-        for time, _, site_metrics in submissions:
+        for time, site_metrics in submissions:
             for site in site_metrics.keys() & indexes.keys():
                 arrivals[site] = round(1000 * (time - open_time))
                 for column, name in enumerate(metric_names):
@@ -114,7 +110,9 @@ class RoundRecorder:
         return sites
 
 
-def _list_outages(parent: RoundReport, absent_peers: int) -> tuple[tuple[float, tuple[int, ...]], ...]:
+def _list_outages(
+    parent: RoundReport, start_time: float, absent_peers: int
+) -> tuple[tuple[float, tuple[int, ...]], ...]:
     groups = [(time, make_bitmap(peer_ids) & absent_peers) for time, peer_ids in parent.outages]
-    groups.append((parent.time, absent_peers & ~sum(peers for _, peers in groups)))
+    groups.append((parent.time or start_time, absent_peers & ~sum(peers for _, peers in groups)))
     return tuple((time, tuple(list_bits(peers))) for time, peers in groups if peers)

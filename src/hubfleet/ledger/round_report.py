@@ -31,17 +31,17 @@ class RoundReport(msgspec.Struct, frozen=True, omit_defaults=True):
     """From the parent's commit until the proposal."""
     parent_accept_milliseconds: int | None = None
     """The parent's last phase, which its own record cannot hold."""
-    last_peers: dict[RoundPhase, tuple[PeerId, ...]] = {}
-    """The peers for which each phase waited longest, one for each site."""
+    last_sites: dict[RoundPhase, tuple[str, ...]] = {}
+    """The sites that collect closed without, those of the last peer in reduce and disseminate, and the failed ones."""
     metric_names: tuple[str, ...] = ()
     sites: dict[str, SiteReport] = {}
     outages: tuple[tuple[float, tuple[PeerId, ...]], ...] = ()
     """The absent peers, grouped by the time of the last report in which they were live."""
 
     @classmethod
-    def decode(cls, data: bytes) -> Self | None:
-        """Return None if data is empty, as in a record of release 0.3.0 or of a recovery, or malformed."""
+    def decode(cls, data: bytes) -> Self:
+        """Return an empty report if data is empty, as in a record of release 0.3.0 or of a recovery, or malformed."""
         try:
             return msgspec.msgpack.decode(data, type=cls)
         except (ValueError, msgspec.DecodeError):
-            return None
+            return cls()

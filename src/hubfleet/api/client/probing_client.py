@@ -8,6 +8,7 @@ import time
 from contextlib import closing
 
 from hubfleet.api.client.client import Client
+from hubfleet.api.monitoring.views import RoundTimes, SiteView
 
 SILENCE_TIMEOUT_SECONDS = 15.0
 _PROBES_PER_SILENCE_TIMEOUT = 3
@@ -28,6 +29,12 @@ class ProbingClient(Client):
         client = copy.copy(self)
         client._request_timeout = math.inf
         return Client.get_model_file(client, round_number, expected_hash)
+
+    def get_round_times(self, round_number: int) -> RoundTimes:
+        return self._get_json(f"/v1/rounds/{round_number}/times", RoundTimes)
+
+    def list_sites(self, round_count: int) -> list[SiteView]:
+        return self._get_json(f"/v1/sites?last={round_count}", list[SiteView])
 
     def _create_connection(self) -> http.client.HTTPConnection:
         connection = super()._create_connection()

@@ -1,13 +1,14 @@
 """Explains in one line what the open round is waiting for, and what is wrong. No I/O."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 
 import msgspec
 
 from hubfleet.api.monitoring.fleet_status import FleetStatus
+from hubfleet.api.monitoring.statistics import RoundEntry, compute_down_times
 from hubfleet.api.monitoring.views import Health, Level, Phase
 from hubfleet.api.schema import Status
 from hubfleet.archive.space import is_archive_full
@@ -16,6 +17,7 @@ from hubfleet.ledger.bitmap import decode_bitmap, list_bits
 from hubfleet.ledger.genesis import BOOTSTRAP_WINDOW_HOURS
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS, Roster
+from hubfleet.ledger.round_report import RoundReport
 from hubfleet.provisioning.validation import CATCH_UP_SECONDS
 from hubfleet.runtime.text import format_list
 from hubfleet.transport.network import WIRE_VERSION
@@ -89,8 +91,8 @@ class Observation:
     """The peer hears a quorum of voters, but none has promised for 2 failure timeouts."""
     is_cleanup_pending: bool = False
     """The disks' reported space may still exclude files that the latest commit has made obsolete."""
-    rejected_peers: int = 0
-    """RoundLog.rejected_peers."""
+    recent_rounds: Sequence[RoundEntry] = ()
+    """Ascending."""
     other_versions: dict[int, int] = field(default_factory=dict)
     """TlsNetwork.get_other_versions."""
 
@@ -137,15 +139,30 @@ class Observation:
     @cached_property
     def peers_by_update_problem(self) -> dict[str, set[int]]:
         """The live peers that contribute nothing to the model, by the label of the cause."""
-        ledger, idle = self.ledger, set[int]()
-        rejected = self.live_peers.intersection(list_bits(self.rejected_peers))
-        # A round without updates is reported by itself, and says nothing about single peers.
-        if ledger.record.updates and not ledger.roster.is_paused:
-            idle = self.live_peers - rejected - self.contributors
-            idle -= {update.peer for update in ledger.record.updates}
-            for base_round in range(ledger.round - RECENT_UPDATE_ROUND_COUNT, ledger.round):
-                idle -= self.decode_peers(ledger.settled.bitmaps.get(base_round, b""))
-        return {"update rejected": rejected, "no recent update": idle}
+        ledger, rejected = self.ledger, self.live_peers & self.rejected_peers
+        active = {update.peer for update in ledger.record.updates}
+        for base_round in range(ledger.round - RECENT_UPDATE_ROUND_COUNT, ledger.round):
+            active |= self.decode_peers(ledger.settled.bitmaps.get(base_round, b""))
+        # Rounds without updates are reported by themselves, and say nothing about single peers.
+        idle = self.live_peers - active - rejected - self.contributors
+        return {
+            "update rejected": rejected,
+            "no recent update": idle if active and not ledger.roster.is_paused else set(),
+        }
+
+    @cached_property
+    def rejected_peers(self) -> set[int]:
+        """The peers whose latest update was rejected."""
+        peers = 0
+        for entry in self.recent_rounds:
+            peers = (peers | entry.rejected_peers) & ~entry.included_peers
+        return set(list_bits(peers & self.ledger.roster.bitmap))
+
+    @cached_property
+    def down_since(self) -> dict[str, float]:
+        absent_peers = ~decode_bitmap(self.fleet_status.live_peers) if self.fleet_status else None
+        report = RoundReport.decode(self.ledger.record.body.report)
+        return compute_down_times(report, self.ledger.roster, absent_peers)
 
     @cached_property
     def capped_peers(self) -> list[str]:
@@ -212,6 +229,7 @@ def diagnose_fleet(observation: Observation) -> Health:
         capped_peers=observation.capped_peers,
         clipped_peers=observation.clipped_peers,
         awaited_peers=observation.awaited_peers,
+        down_since=observation.down_since,
     )
 
 
@@ -264,9 +282,11 @@ def _describe_progress(observation: Observation) -> tuple[Phase, str]:
         return "waiting_for_period", f"{name} opens in {format_duration(-open_seconds)}, and has {updates}"
     time_left = format_duration(heartbeat.left_milliseconds / 1000 - observation.heartbeat_age)
     if awaited := observation.decode_peers(fleet_status.awaited):
-        # A site's relay holds its batch for the slowest peer, so the coordinator cannot tell which peer is late.
+        # A site's relay holds its batch for the slowest peer, so its awaited neighbours are not late themselves.
         sites = sorted({roster.by_id[peer_id].site for peer_id in awaited})
         subject = f"updates from {format_count(len(sites), 'site')} ({format_list(sites)})"
+        if training := observation.list_names(observation.decode_peers(fleet_status.training)):
+            subject += f", still training: {format_list(training)}"
         return "waiting_for_updates", f"{name} waits at most {time_left} more for {subject}"
     return "waiting_for_updates", f"{name} has {updates}, and closes within {time_left}"
 
@@ -336,9 +356,7 @@ def _list_own_problems(observation: Observation) -> list[str]:
 
 
 def _list_limited_peers(observation: Observation) -> list[str]:
-    rejected = observation.list_names(
-        list_bits(observation.rejected_peers & observation.ledger.roster.bitmap)
-    )
+    rejected = observation.list_names(observation.rejected_peers)
     return [
         f"{label}: {format_list(names)}"
         for label, names in (

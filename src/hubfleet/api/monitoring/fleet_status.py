@@ -46,6 +46,8 @@ class FleetStatus(Message, frozen=True):
     is_quorum_read: bool = False
     silent_peers: bytes = b""
     """The live peers whose notices are unknown, since they have answered no heartbeat of the round."""
+    training: bytes = b""
+    """The awaited peers that have not handed in their update yet."""
 
 
 class GetFleetStatus(Message, frozen=True):
@@ -220,6 +222,7 @@ class FleetStatusExchange:
             encode_bitmap(state.voters),
             state.phase > Phase.COLLECT,
             silent_peers=encode_bitmap(silent_peers),
+            training=encode_bitmap(state.get_awaited_peers(now) & (liveness.training | ~liveness.pending)),
         )
 
     def _read_quorum_read_state(self) -> FleetStatus:

@@ -2,18 +2,22 @@
 
 import asyncio
 from collections.abc import Callable
+from contextlib import suppress
 
 from hubfleet.aggregation.vector_store import VectorKind
-from hubfleet.api.monitoring.diagnosis import Observation, diagnose_fleet
+from hubfleet.api.monitoring.diagnosis import RECENT_UPDATE_ROUND_COUNT, Observation, diagnose_fleet
 from hubfleet.api.monitoring.fleet_status import FleetStatusExchange
-from hubfleet.api.monitoring.overview import build_overview
-from hubfleet.api.monitoring.round_log import RoundLog
-from hubfleet.api.monitoring.views import Health, Overview
+from hubfleet.api.monitoring.overview import build_overview, list_sites
+from hubfleet.api.monitoring.round_log import RECENT_ROUND_COUNT, RoundLog
+from hubfleet.api.monitoring.site_traffic import SiteTrafficCounter
+from hubfleet.api.monitoring.views import Health, Overview, RoundTimes, SiteView
 from hubfleet.api.schema import ExpiredUpdateList, Status
 from hubfleet.consensus.messages import Condition
-from hubfleet.errors import UnavailableError
+from hubfleet.errors import HubfleetError, UnavailableError
 from hubfleet.peer.peer import Peer
-from hubfleet.runtime.tasks import get_time
+from hubfleet.runtime.tasks import get_time, run_concurrently
+
+FETCH_WIDTH = 8
 
 
 class FleetMonitor:
@@ -24,10 +28,14 @@ class FleetMonitor:
         self._get_other_versions = get_other_versions
         self._round_log = RoundLog(peer.components)
         self._fleet_status_exchange = FleetStatusExchange(peer, self._round_log)
+        self._traffic_counter = SiteTrafficCounter(peer.components)
         self._context = peer.components.context
         self._running_time = self._resume_time = get_time()
 
     async def run(self) -> None:
+        await run_concurrently([self._traffic_counter.run(), self._monitor_pauses()])
+
+    async def _monitor_pauses(self) -> None:
         while True:
             self._detect_pause()
             await asyncio.sleep(self._context.heartbeat_interval)
@@ -43,7 +51,27 @@ class FleetMonitor:
         self._running_time = now
 
     async def fetch_health(self) -> Health:
+        self._round_log.start_backfill(RECENT_UPDATE_ROUND_COUNT)
         return diagnose_fleet(await self._observe_fleet())
+
+    async def fetch_times(self, round_number: int) -> RoundTimes:
+        """Raises NotFoundError, PrunedError or UnavailableError."""
+        await self._peer.check_committed(round_number)
+        entry, child = await self._round_log.fetch_entry(round_number), None
+        if round_number < self._context.ledger.round:
+            with suppress(HubfleetError):
+                child = await self._round_log.fetch_entry(round_number + 1)
+        return self._round_log.get_times(entry, child)
+
+    async def fetch_sites(self, round_count: int) -> list[SiteView]:
+        """Raises UnavailableError if a record of the last round_count rounds cannot be read."""
+        await self._peer.check_committed(0)
+        ledger, entries = self._context.ledger, []
+        rounds = range(max(1, ledger.round - round_count, ledger.roster.pruned_round_count), ledger.round + 1)
+        for start in range(0, len(rounds), FETCH_WIDTH):
+            numbers = rounds[start : start + FETCH_WIDTH]
+            entries += await run_concurrently([self._round_log.fetch_entry(item) for item in numbers])
+        return list_sites(await self._observe_fleet(), self._round_log.summarize_sites(entries, round_count))
 
     async def fetch_overview(self) -> Overview:
         self._round_log.start_backfill()
@@ -95,7 +123,7 @@ class FleetMonitor:
             is_cleanup_pending=idle_seconds < cleanup_seconds,
             is_connecting=is_connecting,
             other_versions=self._get_other_versions(),
-            rejected_peers=self._round_log.rejected_peers,
+            recent_rounds=self._round_log.list_entries(RECENT_ROUND_COUNT),
             are_promises_overdue=components.follower.has_voter_contact()
             and not (components.follower.has_quorum_contact() or components.catch_up.is_quorum_read_recent()),
         )

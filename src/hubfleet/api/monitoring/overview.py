@@ -2,9 +2,20 @@
 
 from collections.abc import Iterable
 
+import msgspec
+
 from hubfleet.api.monitoring.diagnosis import CONDITION_LABELS, Observation, diagnose_fleet
-from hubfleet.api.monitoring.round_log import MAX_ISSUE_COUNT, RoundLog
-from hubfleet.api.monitoring.views import HubView, Overview, SiteState, SiteView, UpdateIssue
+from hubfleet.api.monitoring.round_log import RoundLog
+from hubfleet.api.monitoring.statistics import MAX_ISSUE_COUNT
+from hubfleet.api.monitoring.views import (
+    DEFAULT_SITE_ROUND_COUNT,
+    HubView,
+    Overview,
+    SiteState,
+    SiteStatistics,
+    SiteView,
+    UpdateIssue,
+)
 from hubfleet.consensus.messages import Condition
 from hubfleet.ledger.bitmap import decode_bitmap, list_bits
 from hubfleet.ledger.ledger import Ledger
@@ -16,7 +27,12 @@ def build_overview(observation: Observation, round_log: RoundLog, held_keys: Ite
     ledger, status = observation.ledger, observation.status
     sites_by_name = {member.name: member.site for member in ledger.roster.members}
     deferred_keys = _list_deferred_keys(observation, held_keys)
-    rejected_count, rejections = _list_rejections(ledger, round_log)
+    recent_rounds, entries = observation.recent_rounds, round_log.list_entries(DEFAULT_SITE_ROUND_COUNT + 1)
+    rejections = [
+        UpdateIssue("rejected", member.name, member.site, item.update.base_round, item.reason)
+        for item in [item for entry in reversed(recent_rounds) for item in entry.rejections][:MAX_ISSUE_COUNT]
+        for member in [ledger.roster.all_by_id[item.update.peer]]
+    ]
     return Overview(
         health=diagnose_fleet(observation),
         committed_round=ledger.round,
@@ -24,10 +40,10 @@ def build_overview(observation: Observation, round_log: RoundLog, held_keys: Ite
         round_period=ledger.roster.settings.round_period,
         rounds=round_log.list_summaries(),
         hubs=[HubView(name, sites_by_name.get(name, ""), name == status.coordinator) for name in status.hubs],
-        sites=_list_sites(observation),
+        sites=list_sites(observation, round_log.summarize_sites(entries, DEFAULT_SITE_ROUND_COUNT)),
         update_issues=_describe_deferrals(observation, deferred_keys[:MAX_ISSUE_COUNT]) + rejections,
         deferred_update_count=len(deferred_keys),
-        rejected_update_count=rejected_count,
+        rejected_update_count=sum(entry.summary.rejected_update_count for entry in recent_rounds),
     )
 
 
@@ -47,10 +63,11 @@ def compute_site_lags(ledger: Ledger) -> dict[str, int]:
     return lags
 
 
-def _list_sites(observation: Observation) -> list[SiteView]:
+def list_sites(observation: Observation, statistics: Iterable[SiteStatistics]) -> list[SiteView]:
     ledger, lags, sites = observation.ledger, compute_site_lags(observation.ledger), []
-    for name, peer_ids in sorted(ledger.roster.by_site.items()):
-        live_peers, lag = observation.live_peers.intersection(peer_ids), lags.get(name)
+    for site in statistics:
+        peer_ids = ledger.roster.by_site[site.name]
+        live_peers, lag = observation.live_peers.intersection(peer_ids), lags.get(site.name)
         groups = {"unreachable": set(peer_ids) - live_peers if live_peers else set()} | {
             label: observation.peers_by_condition[condition] & live_peers
             for condition, label in CONDITION_LABELS.items()
@@ -67,7 +84,9 @@ def _list_sites(observation: Observation) -> list[SiteView]:
         elif problems:
             state = "degraded"
         names = observation.list_names(peer_ids)
-        sites.append(SiteView(name, state, len(peer_ids), len(live_peers), lag, problems, names))
+        down_since = {name: observation.down_since[name] for name in names if name in observation.down_since}
+        fields = msgspec.structs.astuple(site) + (state, len(live_peers), lag, problems, names, down_since)  # noqa: RUF005
+        sites.append(SiteView(*fields))
     return sites
 
 
@@ -97,16 +116,3 @@ def _describe_deferrals(observation: Observation, keys: Iterable[UpdateKey]) -> 
         member = ledger.roster.all_by_id[peer_id]
         issues.append(UpdateIssue("deferred", member.name, member.site, base_round, reason))
     return issues
-
-
-def _list_rejections(ledger: Ledger, round_log: RoundLog) -> tuple[int, list[UpdateIssue]]:
-    total_count, issues = 0, list[UpdateIssue]()
-    for summary, rejections in round_log.iterate_rejections():
-        total_count += summary.rejected_update_count
-        for rejection in rejections[: MAX_ISSUE_COUNT - len(issues)]:
-            update = rejection.update
-            member = ledger.roster.all_by_id[update.peer]
-            issues.append(
-                UpdateIssue("rejected", member.name, member.site, update.base_round, rejection.reason)
-            )
-    return total_count, issues

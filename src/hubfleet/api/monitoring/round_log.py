@@ -2,18 +2,18 @@
 
 import asyncio
 import math
-from collections.abc import Iterator
 
-from hubfleet.api.monitoring.views import RoundSummary
+import msgspec
+
+from hubfleet.api.monitoring.statistics import RoundEntry, compute_site_statistics
+from hubfleet.api.monitoring.views import RoundSummary, RoundTimes, SiteStatistics
 from hubfleet.components import PeerComponents
 from hubfleet.errors import HubfleetError
-from hubfleet.ledger.bitmap import make_bitmap
-from hubfleet.ledger.record import EncodedRecord, Rejection
+from hubfleet.ledger.round_report import RoundReport
 from hubfleet.runtime.tasks import get_time
 
 RECENT_ROUND_COUNT = 48
 MAX_SAMPLED_ROUND_COUNT = 64
-MAX_ISSUE_COUNT = 100
 FETCH_RETRY_SECONDS = 300.0
 
 
@@ -27,33 +27,19 @@ def select_rounds(latest_round: int) -> list[int]:
     return [*range(latest_round, first_recent - 1, -1), *reversed(range(1, first_recent, stride))]
 
 
-def summarize_record(record: EncodedRecord, interval_seconds: float | None) -> RoundSummary:
-    body = record.body
-    return RoundSummary(
-        round=body.round,
-        interval_seconds=interval_seconds,
-        update_count=len(record.updates),
-        late_update_count=sum(update.base_round < body.round - 1 for update in record.updates),
-        rejected_update_count=len(body.rejections),
-        present_peer_count=record.live_peers.bit_count(),
-        metrics=body.metrics,
-    )
-
-
 class RoundLog:
     """Fills as rounds commit. Records from before the start are fetched only while somebody watches."""
 
     def __init__(self, components: PeerComponents) -> None:
-        self.rejected_peers = 0
-        """Bitmap of the peers whose latest update was rejected, by the records that this process has followed."""
         self._components = components
         self._context = components.context
-        self._summaries: dict[int, RoundSummary] = {}
-        self._rejections: dict[int, tuple[Rejection, ...]] = {}
+        self._entries: dict[int, RoundEntry] = {}
         self._round = components.context.ledger.round
         self._change_time = get_time()
         self._is_commit_seen = False
         self._retry_times: dict[int, float] = {}
+        self._site_statistics: tuple[object, list[SiteStatistics]] = None, []
+        """The key and the result of the latest summarize_sites."""
         self._backfill: asyncio.Task[None] | None = None
         components.context.ledger_changed.subscribe(self._on_ledger_changed)
 
@@ -65,56 +51,66 @@ class RoundLog:
         """Return the seconds since this peer last learnt of a commit, or else since it started."""
         return get_time() - self._change_time
 
+    def list_entries(self, round_count: float = math.inf) -> list[RoundEntry]:
+        """Return the known entries of the last round_count rounds, in ascending order."""
+        return [self._entries[item] for item in sorted(self._entries) if item > self._round - round_count]
+
     def list_summaries(self) -> list[RoundSummary]:
-        return [summary for _, summary in sorted(self._summaries.items())]
+        return [
+            msgspec.structs.replace(entry.summary, times=self.get_times(entry, self._entries.get(number + 1)))
+            if number > self._round - RECENT_ROUND_COUNT
+            else entry.summary
+            for number, entry in sorted(self._entries.items())
+        ]
 
-    def iterate_rejections(self) -> Iterator[tuple[RoundSummary, tuple[Rejection, ...]]]:
-        """Yield each recent round with up to MAX_ISSUE_COUNT of its rejections, the newest round first."""
-        for round_number, rejections in sorted(self._rejections.items(), reverse=True):
-            yield self._summaries[round_number], rejections
+    def get_times(self, entry: RoundEntry, child: RoundEntry | None) -> RoundTimes:
+        """child has the duration of entry's last phase. For the latest round, this peer has measured it."""
+        seconds = self._components.follower.accept_seconds if entry.summary.round == self._round else None
+        if child and (value := child.brief_report.parent_accept_milliseconds) is not None:
+            seconds = value / 1000
+        return entry.compute_times(seconds)
 
-    def start_backfill(self) -> None:
+    def summarize_sites(self, entries: list[RoundEntry], round_count: int) -> list[SiteStatistics]:
+        """entries has the last round_count rounds, and the one before them, from which the WAN bytes count."""
+        rounds, roster = [entry.summary.round for entry in entries], self._context.roster
+        if self._site_statistics[0] != (key := (rounds, round_count, roster.version)):
+            earlier_round = max(rounds, default=0) - round_count
+            reports = (RoundReport.decode(entry.encoded_report) for entry in entries if earlier_round > 0)
+            earlier = next((report for report in reports if report.sites), RoundReport())
+            window = [entry for entry in entries if entry.summary.round > earlier_round]
+            self._site_statistics = key, compute_site_statistics(roster, window, earlier, roster.by_site)
+        return self._site_statistics[1]
+
+    async def fetch_entry(self, round_number: int) -> RoundEntry:
+        """Raises PrunedError or UnavailableError."""
+        if entry := self._entries.get(round_number):
+            return entry
+        entry = RoundEntry.from_record((await self._components.history.fetch_commit(round_number)).record)
+        if round_number in select_rounds(self._round):
+            self._entries[round_number] = entry
+        return entry
+
+    def start_backfill(self, round_count: int | None = None) -> None:
         if self._backfill is None or self._backfill.done():
-            self._backfill = self._context.tasks.spawn(self._fetch_missing())
+            self._backfill = self._context.tasks.spawn(self._fetch_missing(round_count))
 
-    async def _fetch_missing(self) -> None:
-        components = self._components
-        for round_number in select_rounds(self._round):
-            is_available = components.follower.has_quorum_contact() or components.store.has_record(
-                round_number
-            )
-            is_due = self._retry_times.get(round_number, -math.inf) <= get_time()
-            if round_number < self._context.roster.pruned_round_count:
-                return
-            if round_number in self._summaries or not is_available or not is_due:
-                continue
-            try:
-                commit = await components.history.fetch_commit(round_number)
-            except HubfleetError:
-                self._retry_times[round_number] = get_time() + FETCH_RETRY_SECONDS
-                return
-            self._add_record(commit.record, None)
+    async def _fetch_missing(self, round_count: int | None) -> None:
+        follower, store = self._components.follower, self._components.store
+        for number in select_rounds(self._round)[:round_count]:
+            is_due = self._retry_times.get(number, -math.inf) <= get_time()
+            if is_due and (follower.has_quorum_contact() or store.has_record(number)):
+                try:
+                    await self.fetch_entry(number)
+                except HubfleetError:
+                    self._retry_times[number] = get_time() + FETCH_RETRY_SECONDS
+                    return
 
     def _on_ledger_changed(self) -> None:
         ledger = self._context.ledger
-        is_seen = ledger.round == self._round + 1 and self._components.catch_up.has_read_quorum
-        interval_seconds = self.get_commit_age() if is_seen else None
-        self._round, self._change_time, self._is_commit_seen = ledger.round, get_time(), is_seen
-        self._add_record(ledger.record, interval_seconds)
-        self.rejected_peers |= make_bitmap(item.update.peer for item in ledger.record.body.rejections)
-        if self.rejected_peers:
-            self.rejected_peers &= ~make_bitmap(update.peer for update in ledger.record.updates)
-
-    def _add_record(self, record: EncodedRecord, interval_seconds: float | None) -> None:
-        self._summaries[record.round] = summarize_record(record, interval_seconds)
-        if record.body.rejections:
-            self._rejections[record.round] = record.body.rejections[:MAX_ISSUE_COUNT]
+        self._is_commit_seen = ledger.round == self._round + 1 and self._components.catch_up.has_read_quorum
+        self._round, self._change_time = ledger.round, get_time()
+        self._entries[ledger.round] = RoundEntry.from_record(ledger.record)
         selected = set(select_rounds(self._round))
-        for entries in (self._summaries, self._retry_times):
+        for entries in (self._entries, self._retry_times):
             for round_number in entries.keys() - selected:
                 del entries[round_number]
-        self._rejections = {
-            round_number: rejections
-            for round_number, rejections in self._rejections.items()
-            if round_number > self._round - RECENT_ROUND_COUNT
-        }

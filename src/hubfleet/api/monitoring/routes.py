@@ -7,14 +7,17 @@ from aiohttp import web
 
 from hubfleet.api.monitoring.access import ASSET_PATH, OVERVIEW_PATH, PAGE_PATH, REDIRECTS
 from hubfleet.api.monitoring.monitor import FleetMonitor
+from hubfleet.api.monitoring.views import DEFAULT_SITE_ROUND_COUNT, MAX_SITE_ROUND_COUNT
 from hubfleet.api.routes.bodies import create_json_response
+from hubfleet.api.routes.parameters import MAX_ROUND_NUMBER, parse_integer, read_query
+from hubfleet.api.schema import BadRequestError
 from hubfleet.errors import NotFoundError
 
 _CONTENT_TYPES = {
     "index.html": "text/html",
     "style.css": "text/css",
     "icon.svg": "image/svg+xml",
-    **dict.fromkeys(("main.js", "dom.js", "charts.js", "panels.js"), "text/javascript"),
+    **dict.fromkeys(("main.js", "dom.js", "charts.js", "panels.js", "tables.js"), "text/javascript"),
 }
 _STATIC_HEADERS = {
     # Trusted types make the browser refuse any string that a script passes as HTML.
@@ -38,11 +41,22 @@ def list_monitoring_routes(monitor: FleetMonitor) -> list[web.RouteDef]:
         response.enable_compression()  # The page may be watched over a site's slow uplink.
         return response
 
+    async def get_times(request: web.Request) -> web.Response:
+        round_number = parse_integer("round", request.match_info["round"], 0, MAX_ROUND_NUMBER, NotFoundError)
+        return create_json_response(await monitor.fetch_times(round_number))
+
+    async def list_sites(request: web.Request) -> web.Response:
+        text = read_query(request, ("last",)).get("last", str(DEFAULT_SITE_ROUND_COUNT))
+        round_count = parse_integer("last", text, 1, MAX_SITE_ROUND_COUNT, BadRequestError)
+        return create_json_response(await monitor.fetch_sites(round_count))
+
     async def list_expired_updates(request: web.Request) -> web.Response:
         return create_json_response(await monitor.fetch_expired_updates())
 
     return [
         web.get("/v1/health", get_health),
+        web.get("/v1/rounds/{round}/times", get_times),
+        web.get("/v1/sites", list_sites),
         web.get("/v1/expired-updates", list_expired_updates),
         web.get(OVERVIEW_PATH, get_overview),
         web.get(PAGE_PATH, _get_static_file),

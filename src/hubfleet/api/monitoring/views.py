@@ -1,10 +1,14 @@
-"""The bodies of GET /v1/health and GET /v1/overview. docs/monitoring.md describes the fields."""
+"""The bodies of the monitoring routes. docs/monitoring.md describes the fields."""
 
 from typing import Literal, TypeAlias
 
 import msgspec
 
 from hubfleet.api.schema import Status
+from hubfleet.ledger.round_report import RoundPhase
+
+DEFAULT_SITE_ROUND_COUNT = 20
+MAX_SITE_ROUND_COUNT = 1000
 
 Level: TypeAlias = Literal["healthy", "degraded", "stalled"]
 Phase: TypeAlias = Literal[
@@ -44,29 +48,64 @@ class Health(Status, frozen=True, kw_only=True):
     """The peers whose latest update was scaled down, or rejected for its size."""
     awaited_peers: list[str]
     """In the phase waiting_for_start, the peers that are absent or cannot vote."""
+    down_since: dict[str, float]
+    """For each unreachable peer, the Unix time of the last round that heard it."""
+
+
+class RoundTimes(msgspec.Struct, frozen=True):
+    """Empty for round 0, for a round of a recovery, and for one of release 0.3.0 or earlier."""
+
+    time: float | None = None
+    """The Unix time of the commit, by the coordinator's clock."""
+    duration_seconds: float | None = None
+    """Since the previous commit."""
+    phase_seconds: dict[RoundPhase, float] = {}
+    slowest_phase: RoundPhase | None = None
+    """Apart from period."""
+    waited_for: list[str] = []
+    """The sites that ended slowest_phase."""
+    failed_sites: list[str] = []
+    """Those of the coordinator or the hubs that the last failover replaced."""
 
 
 class RoundSummary(msgspec.Struct, frozen=True):
     round: int
-    interval_seconds: float | None
-    """Since the previous commit, if this peer saw both happen."""
     update_count: int
     late_update_count: int
     """Included updates that had been deferred by at least one round."""
     rejected_update_count: int
     present_peer_count: int
     metrics: dict[str, float]
+    times: RoundTimes | None = None
+    """Only in the recent rounds."""
 
 
-class SiteView(msgspec.Struct, frozen=True):
+class SiteStatistics(msgspec.Struct, frozen=True):
+    """Over a range of rounds. A share counts the site's peers in each round that has any update."""
+
     name: str
-    state: SiteState
     peer_count: int
+    included_share: float
+    late_share: float
+    rejected_share: float
+    median_arrival_seconds: float | None
+    max_arrival_seconds: float | None
+    """Both from the opening of a round."""
+    last_count: int
+    """The rounds in which the site arrived last, or which closed while they waited for it."""
+    wan_sent_bytes: int
+    wan_received_bytes: int
+    metrics: dict[str, float]
+
+
+class SiteView(SiteStatistics, frozen=True):
+    state: SiteState
     heard_peer_count: int
     lag: int | None
     """Rounds since the site's newest settled update was due, or None if it has none in the staleness window."""
     problems: list[str]
     peers: list[str]
+    down_since: dict[str, float]
 
 
 class HubView(msgspec.Struct, frozen=True):
@@ -93,6 +132,7 @@ class Overview(msgspec.Struct, frozen=True):
     """Ascending: every recent round, and a sample of the older ones."""
     hubs: list[HubView]
     sites: list[SiteView]
+    """With the statistics of the last DEFAULT_SITE_ROUND_COUNT rounds."""
     update_issues: list[UpdateIssue]
     """At most MAX_ISSUE_COUNT of each state."""
     deferred_update_count: int

@@ -9,6 +9,7 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_latest
 
+from hubfleet.api.metrics import RoundMetrics
 from hubfleet.api.routes.bodies import STALL_TIMEOUT_SECONDS, create_json_response
 from hubfleet.api.routes.parameters import (
     MAX_ROUND_NUMBER,
@@ -37,7 +38,7 @@ from hubfleet.model.recycling import allocate_small_pages
 from hubfleet.peer.peer import Peer
 
 LONG_POLL_PATHS = frozenset({"/v1/status", "/v1/training"})
-PUBLIC_PATHS = frozenset({"/v1/status", "/metrics"})
+PUBLIC_PATHS = frozenset({"/v1/status", "/metrics", "/healthz", "/readyz"})
 MAX_CONCURRENT_BODIES = 4
 """Of updates being received, and separately of this peer's own models being sent."""
 MAX_CONCURRENT_FETCHES = 2
@@ -85,6 +86,8 @@ class Routes:
             web.get("/v1/updates", self.list_held_updates),
             web.get("/v1/updates/{update_id}", self.get_update),
             web.get("/metrics", self.get_metrics),
+            web.get("/healthz", self.check_liveness),
+            web.get("/readyz", self.check_readiness),
         ]
 
     async def get_status(self, request: web.Request) -> web.Response:
@@ -196,9 +199,18 @@ class Routes:
             return create_json_response(await self._peer.get_update(request.match_info["update_id"]))
 
     async def get_metrics(self, request: web.Request) -> web.Response:
-        return web.Response(
-            body=generate_latest(self._registry), headers={"Content-Type": CONTENT_TYPE_LATEST}
-        )
+        if (sites := read_query(request, ("sites",)).get("sites", "own")) not in ("own", "all"):
+            raise BadRequestError(f"sites must be own or all, got {sites!r}")
+        body = generate_latest(self._registry) + generate_latest(RoundMetrics(self._peer, sites == "all"))
+        return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
+
+    async def check_liveness(self, request: web.Request) -> web.Response:
+        return web.Response(text="ok\n")
+
+    async def check_readiness(self, request: web.Request) -> web.Response:
+        if (state := self._peer.get_status().state) != "active":
+            raise UnavailableError(f"the peer is {state}; see `hubfleet status`")
+        return web.Response(text="ok\n")
 
     def _check_body_size(self, size: int) -> None:
         if size > self._max_body_bytes:

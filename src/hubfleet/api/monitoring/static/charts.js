@@ -80,8 +80,12 @@ export function renderCurve(rounds, metric) {
   });
 }
 
+function getDuration(round) {
+  return round.times?.duration_seconds ?? 0;
+}
+
 function describeRound(round) {
-  const interval = round.interval_seconds === null ? "" : `, ${formatDuration(round.interval_seconds)} after the last`;
+  const interval = getDuration(round) ? `, ${formatDuration(getDuration(round))} after the last` : "";
   return `Round ${formatInteger(round.round)}${interval}: ${formatCount(round.update_count, "update")} ` +
     `(${formatInteger(round.late_update_count)} late), ${formatInteger(round.rejected_update_count)} rejected, ` +
     `${formatCount(round.present_peer_count, "peer")} present`;
@@ -94,7 +98,7 @@ export function renderTimeline(allRounds, lastRound) {
     const slotCount = Math.max(MIN_TIMELINE_SLOT_COUNT, lastRound - first + 1);
     const scaleX = createScale([first - 0.5, first + slotCount - 0.5], [MARGIN.left, width - MARGIN.right]);
     const countTicks = listTicks(0, Math.max(...rounds.map((r) => r.update_count + r.rejected_update_count)), 4, 1);
-    const maxInterval = Math.max(...rounds.map((round) => round.interval_seconds ?? 0)) || 1;
+    const maxInterval = Math.max(...rounds.map(getDuration)) || 1;
     const scaleCount = createScale([0, countTicks.at(-1)], [110, MARGIN.top]);
     const scaleInterval = createScale([0, maxInterval], [HEIGHT - MARGIN.bottom, 130]);
 
@@ -115,7 +119,7 @@ export function renderTimeline(allRounds, lastRound) {
           ...createBar(round, "on-time", scaleCount, 0, count - lateCount),
           ...createBar(round, "late", scaleCount, count - lateCount, lateCount),
           ...createBar(round, "rejected", scaleCount, count, summary.rejected_update_count),
-          ...createBar(round, "interval", scaleInterval, 0, summary.interval_seconds),
+          ...createBar(round, "interval", scaleInterval, 0, getDuration(summary)),
           createTooltipTarget(scaleX(round - 0.5), scaleX(round + 0.5), describeRound(summary)),
         ];
       }),

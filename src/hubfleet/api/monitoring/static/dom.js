@@ -2,6 +2,7 @@
 
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
 const integerFormat = new Intl.NumberFormat("en-US");
+const timeFormat = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "medium" });
 
 function fillElement(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
@@ -33,6 +34,26 @@ export function renderChildren(id, key, createChildren) {
 
 export function createEmptyNote(text) {
   return createElement("p", { class: "empty" }, text);
+}
+
+function createRow(cells) {
+  return createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)));
+}
+
+/** An item of titles is a string or a th element. */
+export function createTable(titles, rows) {
+  const headers = titles.map((title) => (typeof title === "string" ? createElement("th", {}, title) : title));
+  return createElement("table", {},
+    createElement("thead", {}, createElement("tr", {}, ...headers)), createElement("tbody", {}, ...rows.map(createRow)));
+}
+
+export function formatList(items, maxCount = 3) {
+  const listed = items.slice(0, maxCount).join(", ");
+  return items.length > maxCount ? `${listed} and ${formatInteger(items.length - maxCount)} more` : listed;
+}
+
+export function formatTime(unixTime) {
+  return timeFormat.format(1000 * unixTime);
 }
 
 export function formatInteger(value) {

@@ -3,6 +3,7 @@
 import { renderCurve, renderTimeline } from "./charts.js";
 import { createElement, getElement, renderChildren } from "./dom.js";
 import { renderBanner, renderFigures, renderHubs, renderSites, renderUpdateIssues, selectSite } from "./panels.js";
+import { renderRounds, renderStatistics, selectSortColumn } from "./tables.js";
 
 const REFRESH_MILLISECONDS = 2000;
 const REQUEST_TIMEOUT_MILLISECONDS = 20000;
@@ -34,7 +35,10 @@ function renderPage() {
   if (getElement("connection").hidden) document.title = `${health.level} · round ${overview.committed_round} · hubfleet`;
   getElement("viewpoint").textContent = `as seen by ${health.peer} in ${health.site}`;
   getElement("content").hidden = false;
-  renderCurve(overview.rounds, renderMetricChoice());
+  const metric = renderMetricChoice();
+  renderCurve(overview.rounds, metric);
+  renderStatistics(overview.sites, metric);
+  renderRounds(overview.rounds);
   renderTimeline(overview.rounds, overview.committed_round);
   for (const render of [renderBanner, renderFigures, renderSites, renderHubs, renderUpdateIssues]) render(overview);
 }
@@ -92,6 +96,11 @@ getElement("metric").addEventListener("change", (event) => {
 getElement("sites").addEventListener("click", (event) => {
   const cell = event.target.closest("button");
   if (cell) selectSite(cell);
+  renderPage();
+});
+getElement("statistics").addEventListener("click", (event) => {
+  const header = event.target.closest("button");
+  if (header) selectSortColumn(Number(header.value));
   renderPage();
 });
 getElement("site-filter").addEventListener("input", renderPage);

@@ -1,8 +1,9 @@
 // The panels other than the charts. Each takes the body of GET /v1/overview.
 
 import {
-  createElement, createEmptyNote, formatCount, formatDuration, formatInteger, getElement, renderChildren,
+  createElement, createEmptyNote, createTable, formatCount, formatDuration, formatInteger, getElement, renderChildren,
 } from "./dom.js";
+import { describeOutages, filterSites } from "./tables.js";
 
 const SITE_STATES = ["healthy", "lagging", "degraded", "unreachable", "unknown"];
 const MAX_LABELLED_SITE_COUNT = 36;
@@ -55,7 +56,8 @@ function describePeers(site) {
 }
 
 function describeSite(site) {
-  return [`${site.name}: ${site.state}`, describePeers(site), describeLag(site), ...site.problems].join(" · ");
+  return [`${site.name}: ${site.state}`, describePeers(site), describeLag(site), ...site.problems,
+    ...describeOutages(site)].join(" · ");
 }
 
 /** Return a dense cell's text, so that no state is told by colour alone. */
@@ -65,9 +67,7 @@ function getSiteSymbol({ state, lag }) {
 }
 
 export function renderSites(overview) {
-  const filter = getElement("site-filter").value.trim().toLowerCase();
-  const sites = overview.sites.filter((site) =>
-    [site.name, ...site.peers].some((name) => name.toLowerCase().includes(filter)));
+  const sites = filterSites(overview.sites);
   const isDense = sites.length > MAX_LABELLED_SITE_COUNT;
   const counts = SITE_STATES.map((state) => [state, overview.sites.filter((site) => site.state === state).length]);
   renderChildren("site-legend", counts, () => counts
@@ -89,7 +89,7 @@ export function renderSites(overview) {
   }
 
   getElement("sites").classList.toggle("dense", isDense);
-  renderChildren("sites", sites, () => (sites.length ? sites.map(createCell) : [createEmptyNote("No site matches.")]));
+  renderChildren("sites", sites.map(describeSite), () => (sites.length ? sites.map(createCell) : [createEmptyNote("No site matches.")]));
   const selected = overview.sites.find((site) => site.name === selectedSiteName);
   const hint = "Select a site for details." + (isDense ? " A number is the site's lag in rounds." : "");
   getElement("site-detail").textContent = selected ? describeSite(selected) : hint;
@@ -116,15 +116,12 @@ export function renderUpdateIssues(overview) {
   const totalCount = overview.deferred_update_count + overview.rejected_update_count;
   getElement("issue-note").textContent =
     issues.length < totalCount ? `showing ${formatInteger(issues.length)} of ${formatInteger(totalCount)}` : "";
-  const createRow = (tag, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
   renderChildren("issues", issues, () => [
     issues.length
-      ? createElement("table", {},
-        createElement("thead", {}, createRow("th", ["State", "Peer", "Site", "Base round", "Reason"])),
-        createElement("tbody", {}, ...issues.map((issue) => createRow("td", [
-          createElement("span", { class: `badge ${issue.state}` }, issue.state),
-          issue.peer, issue.site, formatInteger(issue.base_round), issue.reason,
-        ]))))
+      ? createTable(["State", "Peer", "Site", "Base round", "Reason"], issues.map((issue) => [
+        createElement("span", { class: `badge ${issue.state}` }, issue.state),
+        issue.peer, issue.site, formatInteger(issue.base_round), issue.reason,
+      ]))
       : createEmptyNote("No reachable peer has a deferred update, and recent rounds rejected none."),
   ]);
 }

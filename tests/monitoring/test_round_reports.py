@@ -1,0 +1,153 @@
+"""The times of rounds, the statistics of sites and the outages of peers, on simulated fleets with real faults."""
+
+import math
+from collections import Counter
+
+import msgspec
+import pytest
+
+from hubfleet.aggregation.admission import compute_site_metrics
+from hubfleet.aggregation.manifest import Manifest
+from hubfleet.api.metrics import RoundMetrics
+from hubfleet.api.monitoring.statistics import RoundEntry
+from hubfleet.api.monitoring.views import RoundTimes
+from hubfleet.ledger.record import Batch, EncodedRecord, Update
+from hubfleet.ledger.roster import Member, Roster, Settings
+from hubfleet.transport.channel import Channel
+from tests.monitoring.test_diagnosis import run_fleet
+
+
+def fetch_times(fleet, host, round_number):
+    return fleet.simulation.call_peer(host, lambda _: fleet.monitors[host].fetch_times(round_number))
+
+
+def fetch_sites(fleet, host, round_count):
+    sites = fleet.simulation.call_peer(host, lambda _: fleet.monitors[host].fetch_sites(round_count))
+    return {site.name: site for site in sites}
+
+
+def get_unix_time(host):
+    return host.loop.call_now(host.peer.components.context.get_unix_time)
+
+
+@pytest.mark.parametrize("training_seconds", [6.0, 100.0], ids=["in time", "after the collect timeout"])
+def test_round_names_the_site_of_a_slow_trainer_on_every_peer_and_after_a_restart(training_seconds):
+    with run_fleet(3, 2, 2, training_time=0.5, round_period=0.0) as fleet:
+        simulation, restarted = fleet.simulation, fleet.hosts[0]
+        simulation.workload.fixed_training_times[fleet.hosts[3]] = training_seconds
+        simulation.wait_for_round(6, fleet.hosts)
+        restarted.wipe_disk()
+        restarted.start()
+        simulation.wait_for_round(9, fleet.hosts)
+
+        times, *others = (fetch_times(fleet, host, 5) for host in fleet.hosts)
+
+        assert others == [times] * 6
+        assert (times.slowest_phase, times.waited_for) == ("collect", ["s1"])
+        assert times.phase_seconds["collect"] > 4
+        assert times.duration_seconds == pytest.approx(
+            times.time - fetch_times(fleet, restarted, 4).time, abs=0.3
+        )
+        assert [site.last_count for site in fetch_sites(fleet, restarted, 1).values()][1] == 1
+
+
+def test_round_names_the_site_of_a_lost_coordinator():
+    with run_fleet(3, 3, 3, training_time=5.0, round_period=0.0) as fleet:
+        simulation = fleet.simulation
+        simulation.run_for(1.0)
+        lost = next(host for host in fleet.hosts if host.peer.driver.coordinator)
+        round_number, others = lost.ledger.round + 1, simulation.list_other_hosts([lost])
+        lost.kill()
+        simulation.wait_for_round(round_number, others)
+
+        times = fetch_times(fleet, others[0], round_number)
+
+        assert times.failed_sites == [lost.site] and times.phase_seconds["failover"] > 1
+
+
+def test_period_is_not_the_slowest_phase_and_the_latest_round_has_every_phase():
+    with run_fleet(2, 2, round_period=60.0) as fleet:
+        times = fetch_times(fleet, fleet.hosts[0], 2)
+        assert times.phase_seconds["period"] > 45 and times.slowest_phase != "period"
+        assert times.phase_seconds.keys() == {
+            "period",
+            "prepare",
+            "collect",
+            "reduce",
+            "disseminate",
+            "accept",
+        }
+        assert fetch_times(fleet, fleet.hosts[0], 0) == RoundTimes()
+
+
+def test_outage_keeps_its_start_across_restarts_of_the_fleet_and_ends_with_the_return():
+    with run_fleet(3, 3, 3) as fleet:
+        simulation, (first, second, observer) = fleet.simulation, fleet.hosts[::3]
+        stop_times = {}
+        for host in (first, second):
+            stop_times[host.name] = get_unix_time(observer)
+            host.kill()
+            simulation.run_for(60.0)
+        for host in simulation.list_other_hosts([first, second]):
+            host.kill()
+            host.start()
+        simulation.run_for(60.0)
+
+        down_since = fleet.fetch_health(observer).down_since
+
+        assert down_since == pytest.approx(stop_times, abs=15, rel=0)
+        assert fetch_sites(fleet, observer, 3)["s0"].down_since == {first.name: down_since[first.name]}
+        assert fetch_sites(fleet, observer, 3)["s0"].included_share == pytest.approx(2 / 3)
+        for has_all_sites, expected in ((True, down_since), (False, {})):
+            families = {item.name: item for item in RoundMetrics(observer.peer, has_all_sites).collect()}
+            samples = families["hubfleet_peer_down_since_timestamp_seconds"].samples
+            assert {sample.labels["peer"]: sample.value for sample in samples} == expected
+        first.start()
+        simulation.run_for(60.0)
+        assert fleet.fetch_health(observer).down_since == {second.name: down_since[second.name]}
+
+
+def test_wan_bytes_of_a_site_are_those_that_its_peers_sent_to_other_sites(monkeypatch):
+    monkeypatch.setattr("hubfleet.api.monitoring.site_traffic.CHILD_COUNT", 2)
+    send_frame, sent_bytes = Channel.send_frame, Counter()
+    with run_fleet(6, 3, 1) as fleet:
+        simulation, observer = fleet.simulation, fleet.hosts[-1]
+        sites = {host.peer.components.context.messenger.counters: host.site for host in fleet.hosts}
+
+        def count_frame(channel, header, payload=b""):
+            if (site := sites[channel._counters]) != fleet.hosts[channel.peer_id].site:
+                sent_bytes[site] += len(header) + len(payload)
+            send_frame(channel, header, payload)
+
+        simulation.wait_for_round(6, fleet.hosts)
+        monkeypatch.setattr(Channel, "send_frame", count_frame)
+        simulation.wait_for_round(26, fleet.hosts)
+        expected = dict(sent_bytes)
+        simulation.wait_for_round(27, fleet.hosts)
+
+        views = fetch_sites(fleet, observer, 20)
+
+        assert {name: site.wan_sent_bytes for name, site in views.items()} == pytest.approx(
+            expected, rel=0.05
+        )
+        received_bytes = sum(site.wan_received_bytes for site in views.values())
+        assert received_bytes == pytest.approx(sum(expected.values()), rel=0.05)
+
+
+def test_batch_of_several_sites_attributes_only_the_metrics_that_every_update_has():
+    roster = Roster(
+        tuple(Member(index, f"p{index}", site, "") for index, site in enumerate("aba")), Settings()
+    )
+    batch = Batch(tuple(Update(index, 0, 1, bytes(16)) for index in range(3)))
+    metrics = {"loss": ((1.0, 1), (9.0, 1), (4.0, 2)), "partial": ((1.0, 1), (2.0, 1))}
+    assert compute_site_metrics(Manifest(batch, {}, batch_metrics=metrics), roster) == {
+        "a": {"loss": (pytest.approx(3.0), 3)},
+        "b": {"loss": (9.0, 1)},
+    }
+
+
+@pytest.mark.parametrize("report", [b"", b"\xc1", b"\x81\xa4time\xa1x"])
+def test_record_without_a_valid_report_has_no_times(report):
+    with run_fleet(2, 1) as fleet:
+        body = msgspec.structs.replace(fleet.hosts[0].ledger.record.body, report=report)
+    assert RoundEntry.from_record(EncodedRecord.encode(body)).compute_times(math.pi) == RoundTimes()
