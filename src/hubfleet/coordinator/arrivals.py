@@ -51,11 +51,19 @@ class ArrivalTracker:
 
     def advance(self, admission: BatchAdmission, is_liveness_check_over: bool, now: float) -> None:
         timing, liveness, settings = self._timing, self._liveness, self._timing.settings
-        if now < max(timing.open_time, self._start_time) + settings.failure_timeout:
-            # A peer that returns later may contribute, but the others do not wait for it.
-            self._on_time |= liveness.get_contributing(now)
+        live_peers, contributing = liveness.get_live_peers(now), liveness.get_contributing(now)
+        live_count = live_peers.bit_count()
+        # A peer that returns or catches up later may contribute, but the others do not wait for it.
+        is_exhaustive = STRAGGLER_SHARE * live_count < 1 or not timing.ledger.record.live_peers
+        join_seconds = min(
+            settings.failure_timeout, math.inf if is_exhaustive else settings.tolerance_seconds
+        )
+        if now < max(timing.open_time, self._start_time) + join_seconds:
+            self._on_time |= contributing
+        elif not is_exhaustive:
+            self._on_time &= contributing | ~live_peers
         training = self.get_awaited_peers(admission, now) & (liveness.training | ~liveness.pending)
-        training_count, live_count = training.bit_count(), liveness.get_live_peers(now).bit_count()
+        training_count = training.bit_count()
         if training_count > STRAGGLER_SHARE * live_count or not is_liveness_check_over:
             self.flush_time = math.inf
         elif not training_count:
@@ -74,17 +82,26 @@ class ArrivalTracker:
         straggler_count = int(STRAGGLER_SHARE * self._liveness.get_live_peers(now).bit_count())
         if not (straggler_count and arrived_count) or self.flush_time == math.inf:
             return math.inf
-        start_time = max(self.flush_time, timing.open_time)
+        start_time = max(self.flush_time, timing.open_time, timing.plan_time)
+        if admission.returned_updates:  # The next round would return their batches again.
+            start_time = max(start_time, timing.plan_time + timing.resend_seconds)
         if not (in_transit_count := self.count_in_transit(admission, now)):
             return start_time
         size = sum(admission.accepted[0].chunk_sizes) or timing.vector_size
         link_seconds = size / self._uplink_bytes_per_second
         intake_seconds = timing.ledger.roster.estimate_intake_seconds(hubs, size)
         # A site starts its upload before the opening if the period leaves the time.
-        early_seconds = min(link_seconds, max(0.0, timing.open_time - timing.commit_time))
+        early_seconds = min(
+            link_seconds, max(0.0, timing.open_time - max(timing.commit_time, timing.plan_time))
+        )
         upload_seconds = UPLOAD_MARGIN * max(link_seconds, intake_seconds) - early_seconds
         # Closing delays each further update by a round, and waiting delays those that have arrived.
         excess_ratio = (in_transit_count - straggler_count) / arrived_count
         round_seconds = max(timing.settings.round_period, now - timing.commit_time)
-        wait_seconds = max(timing.settings.request_timeout + upload_seconds, excess_ratio * round_seconds)
+        # For the same reason, the slack for a retry shrinks with their number, unless the period is long.
+        timeout = timing.settings.request_timeout
+        slack_seconds = min(
+            timeout, max(timeout * in_transit_count / straggler_count, timing.settings.tolerance_seconds)
+        )
+        wait_seconds = max(slack_seconds + upload_seconds, excess_ratio * round_seconds)
         return start_time + max(wait_seconds, ARRIVAL_MARGIN * (timing.submit_time - start_time))

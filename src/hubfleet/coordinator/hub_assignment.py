@@ -81,6 +81,10 @@ class HubAssignment:
         """Mark hub as slow once enough sites have reported it, unless its replacement has a much slower link."""
         if sender not in self._roster.by_id or hub not in self.hubs or has_bit(self.slow_peers, hub):
             return
+        if not (
+            has_bit(self._expected_peers, sender) and self._roster.is_quorum(self._liveness.checked_peers)
+        ):
+            return  # A partition has delayed the upload: the sender was cut off, or this peer may be.
         self._reporting_sites[hub].add(self._roster.by_id[sender].site)
         if len(self._reporting_sites[hub]) < max(2, REPORTING_SHARE * site_count):
             return

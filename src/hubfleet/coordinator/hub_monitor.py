@@ -29,10 +29,13 @@ class HubMonitor:
 
     async def run(self, previous: Heartbeat | None) -> None:
         """previous is the last heartbeat of an earlier ballot of this round."""
-        if previous and previous.has_quorum and not previous.is_stepping_down:
-            self._context.tasks.spawn(self._back_off_if_alive(previous.coordinator))
+        if previous and not previous.is_stepping_down and previous.coordinator != self._context.peer_id:
+            if previous.has_quorum:
+                self._context.tasks.spawn(self._back_off_if_alive(previous.coordinator))
+            await self._check_liveness(previous.coordinator)
         while True:
             if (suspect := await self._wait_for_suspect()) is not None:
+                logger.debug("hub %s does not answer a ping", self._context.get_name(suspect))
                 is_dialling = self._context.messenger.is_dialling(suspect)
                 await self._check_liveness(suspect)
                 if not is_dialling:
@@ -70,7 +73,6 @@ class HubMonitor:
         The others get at least twice the time of a quorum. Without a quorum, this peer may be cut off itself.
         """
         context, liveness, start_time = self._context, self._liveness, get_time()
-        logger.debug("hub %s does not answer a ping", context.get_name(suspect))
         self._round.start_liveness_check()
         self._changed.notify()
         check_count = liveness.check_count
@@ -87,7 +89,7 @@ class HubMonitor:
             self._changed.notify()
 
     async def _back_off_if_alive(self, suspect: int) -> None:
-        if suspect != self._context.peer_id and await self._changed.wait_until(
+        if await self._changed.wait_until(
             lambda: has_bit(self._liveness.checked_peers, suspect), self._context.settings.failure_timeout / 2
         ):
             self._detector.record_false_suspicion()

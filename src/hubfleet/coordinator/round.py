@@ -374,10 +374,15 @@ class Round:
             return
         # The first plan releases the syncs of updates, which would delay the remaining promises.
         # In a large fleet some promise is always late, so the rest of phase 1 overlaps with the uploads.
+        assignment, hubs = self.assignment, make_bitmap(self.assignment.hubs)
         is_early = now - self._start_time < PHASE_ONE_HEARTBEATS * self._settings.heartbeat_interval
-        is_early &= not is_large_plan(self.assignment.hubs)
-        if is_early and not self._previous and not self.assignment.is_liveness_check_over(now):
+        is_early &= not is_large_plan(assignment.hubs)
+        if self._previous:  # One plan replaces all the hubs that were lost with the previous coordinator.
+            is_early = bool(hubs & ~self.liveness.ever_live_peers)
+        if is_early and not assignment.is_liveness_check_over(now):
             return
+        if unusable := assignment.find_unusable(hubs, now):
+            assignment.exclude_peers(unusable, now)
         # Rule S9: a round that cannot be archived would take the disk space that the commit of a prune needs.
         if not self._is_archive_full(now) or timing.early_close_time < math.inf:
             self._start_plan(now)

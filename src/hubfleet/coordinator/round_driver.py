@@ -188,6 +188,7 @@ class RoundDriver:
         self._led_attempt = self._components.elevator.current.attempt
         if heartbeat.proposal:
             self._components.current_plan.publish(None)
+            self._dial_next_hubs(heartbeat)
         elif heartbeat.plan_id:
             plan = Plan(
                 heartbeat.round,
@@ -215,6 +216,13 @@ class RoundDriver:
         if heartbeat.has_quorum:
             self._components.elevator.elect_next(heartbeat.hubs)
         self._wake_coordinator()
+
+    def _dial_next_hubs(self, heartbeat: Heartbeat) -> None:
+        """Otherwise the first pings of the next round wait for handshakes, behind those of every site."""
+        context, hubs = self._context, self._components.elevator.list_next_hubs()
+        open_seconds = context.settings.round_period - heartbeat.open_milliseconds / 1000
+        if context.peer_id in hubs and open_seconds < context.settings.progress_window:
+            context.messenger.prepare_calls(hubs if hubs[0] == context.peer_id else hubs[:1])
 
     def _wake_coordinator(self) -> None:
         if self.coordinator:

@@ -38,8 +38,8 @@ class RoundTiming:
     """When the latest batch was accepted."""
     typical_upload_seconds: float = 0.0
     """The lower median of the upload times of the batches that this ballot has accepted."""
-    _hub_rates: dict[tuple[int, ...], float] = field(default_factory=dict)
-    """The lowest rate of each list of hubs, which every event needs several times."""
+    _link_seconds: dict[tuple[int, ...], tuple[float, float]] = field(default_factory=dict)
+    """The results of _estimate_link_seconds, which every event needs several times."""
 
     @property
     def empty_close_time(self) -> float:
@@ -77,7 +77,7 @@ class RoundTiming:
         missing_ratio is the number of updates that are still on their way, per update that has arrived. Closing
         delays the former by a dissemination, and waiting delays the latter, so the wait ends when both cost the
         same. is_quorum_resending says that a failover has left the round without the updates of a quorum, so it
-        reserves no time for a further failover. due_time ends the collect timeout early, after a flush.
+        reserves no time for a further failover. due_time ends the collect timeout and the resend early, after a flush.
         """
         settings, dissemination_seconds = (
             self.settings,
@@ -99,7 +99,8 @@ class RoundTiming:
         if missing_ratio and gap_seconds > settings.heartbeat_interval:
             wait_seconds = max(wait_seconds, min(gap_seconds, settings.failure_timeout))
         extended_time = max(
-            self.plan_time + resend_seconds, max(self.submit_time, self.plan_time) + wait_seconds
+            min(self.plan_time + resend_seconds, due_time),
+            max(self.submit_time, self.plan_time) + wait_seconds,
         )
         return min(max(min(timeout_time, due_time), min(extended_time, close_limit)), self.early_close_time)
 
@@ -138,7 +139,7 @@ class RoundTiming:
         """Return how long all sites need to send this share of their batches at once, by the stated rates."""
         roster, size = self.ledger.roster, self.vector_size
         seconds = max(
-            roster.estimate_intake_seconds(hubs, size),
+            self._estimate_link_seconds(hubs)[0],
             share * size / roster.slowest_uplink_bytes_per_second,
             # A site of one peer can lose its second copy with a hub, and then sends the whole update again.
             size / roster.slowest_lone_uplink_bytes_per_second,
@@ -151,9 +152,15 @@ class RoundTiming:
 
     def estimate_dissemination_seconds(self, hubs: Sequence[int]) -> float:
         """Return the time for a whole delta on the link of the slowest hub, or the measured time if longer."""
-        if (key := tuple(hubs)) not in self._hub_rates:
-            self._hub_rates[key] = min(self.ledger.roster.by_id[hub].hub_bytes_per_second for hub in hubs)
-        return max(self.vector_size / self._hub_rates[key], self.dissemination_seconds or 0.0)
+        return max(self._estimate_link_seconds(hubs)[1], self.dissemination_seconds or 0.0)
+
+    def _estimate_link_seconds(self, hubs: Sequence[int]) -> tuple[float, float]:
+        """Return the time for the intake of all batches, and for one vector on the link of the slowest hub."""
+        if (key := tuple(hubs)) not in self._link_seconds:
+            roster, size = self.ledger.roster, self.vector_size
+            rate = min(roster.by_id[hub].hub_bytes_per_second for hub in hubs)
+            self._link_seconds[key] = roster.estimate_intake_seconds(hubs, size), size / rate
+        return self._link_seconds[key]
 
     def estimate_shard_seconds(self, hubs: Sequence[int]) -> float:
         """Return when a hub is overdue with its shard. Without any rate, nothing suggests that it is soon."""

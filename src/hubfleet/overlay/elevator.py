@@ -102,6 +102,11 @@ class Elevator:
         else:
             self._start(round_number, 0, current_hubs)
 
+    def list_next_hubs(self) -> list[int]:
+        """Return the present result of the election that elect_next has started, in rank order."""
+        election = self._elections.get(self._context.ledger.round + 2)
+        return list(election.hubs) if election else []
+
     def elect_again(self) -> None:
         """Start a new attempt for the open round, with no memory of the hubs that failed."""
         self._start(self.current.round, self.current.attempt + 1, self.current.previous_hubs)

@@ -25,6 +25,15 @@ def test_hub_is_replaced_once_two_sites_and_a_quarter_of_its_senders_report_it(s
     assert (script.heartbeat.hubs, list_excluded_peers(script)) == ((0, 3, 2), [1])
 
 
+def test_reports_do_not_count_while_no_quorum_has_answered_a_liveness_check():
+    script = RoundScript(create_ledger(80_000_000))
+    script.flags = dict.fromkeys([0, 4, 5], USUAL_FLAGS)
+    script.round.start_liveness_check()
+    script.advance()
+    report_hub(script, 1, [4, 5], site_count=4)
+    assert (script.heartbeat.hubs, script.heartbeat.slow_peers) == ((0, 1, 2), b"")
+
+
 def test_reported_hub_stays_if_only_a_slower_peer_can_replace_it():
     script = RoundScript(create_ledger(80_000_000, last_mbit=1.0))
     script.flags = {item: USUAL_FLAGS | Flag.QUARANTINED * (2 < item < 6) for item in PEERS}
