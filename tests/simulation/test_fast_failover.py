@@ -84,9 +84,9 @@ def test_idle_fleet_sends_no_pings():
 
         simulation.network.taps.append(count_frame)
         simulation.run_for(90.0)
-        assert counts["Probe"] == 0
+        assert counts["Ping"] == 0
         simulation.wait_for_round(2)
-        assert counts["Probe"] > 0
+        assert counts["Ping"] > 0
 
 
 def test_long_paths_replace_no_hub():

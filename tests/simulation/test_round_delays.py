@@ -7,7 +7,7 @@ import io
 from hubfleet.ledger.roster import Settings
 from simulator import Simulation, Site
 from simulator.network import NetworkInterface
-from tests.simulation.fleets import create_config, run_to_round, wait_for_updates
+from tests.simulation.fleets import create_config, wait_for_updates
 
 TRAINING_SECONDS = 1.0
 MAX_DELAY_SECONDS = 3.0

@@ -10,13 +10,14 @@ from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.overlay.dial_back import DialBackProbe
 from hubfleet.overlay.election import Cache, Descriptor, Election, Status
+from hubfleet.overlay.lazy_broadcast import LazyBroadcast
 from hubfleet.overlay.links import Links
 from hubfleet.runtime.tasks import Debouncer, Signal, get_time
 from hubfleet.transport.channel import Channel
 
 FIRST_CYCLE_DELAY = 0.004
 CYCLE_DELAY_GROWTH = 1.5  # Bounds the messages of an election that does not converge.
-INTERIOR_CYCLE_HEARTBEATS = 0.05  # The gateways finish several cycles meanwhile.
+INTERIOR_CYCLE_HEARTBEATS = 0.25  # The gateways finish most of their cycles meanwhile.
 REFRESH_HEARTBEATS = 10
 SLOW_ROUND_COUNT = 10
 OVERLOADED_ROUND_COUNT = 100
@@ -46,6 +47,7 @@ class Elevator:
         self._is_starting = True
         """No coordinator has had a quorum since this process started, so its elections have had no lead time."""
         self._cycle_timer = Debouncer(self._run_stale_cycles)
+        self._broadcast = LazyBroadcast(context, links, 2 * INTERIOR_CYCLE_HEARTBEATS)
         self._stale_rounds: set[int] = set()
         self._probe = DialBackProbe(context, links, self._schedule_all_cycles)
         context.messenger.subscribe(Cache, self._on_cache)
@@ -211,8 +213,15 @@ class Elevator:
                     if caches and not cache.has_same_result(known.get(election.round)):
                         channel.send(cache)
             else:
-                self._links.broadcast(cache)
+                self._broadcast.send(cache, lambda channel: self._is_cache_urgent(election, channel))
             self.changed.notify()
+
+    def _is_cache_urgent(self, election: Election, channel: Channel) -> bool:
+        """An interior neighbour needs only the result of the next round's election, and not each cycle."""
+        caches = self._caches.get(channel)
+        is_interior = bool(caches and caches[max(caches)].sender.status == Status.INTERIOR)
+        is_current = election.round <= self._context.ledger.round + 1
+        return is_current or not is_interior or len(election.roster.by_site) == 1
 
     def _is_passive(self, election: Election) -> bool:
         """Return whether this peer has no status to announce, and only passes on a result that is not needed yet."""

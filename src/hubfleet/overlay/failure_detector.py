@@ -10,8 +10,10 @@ import math
 from collections.abc import Callable
 
 from hubfleet.context import PeerContext
+from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import get_time
-from hubfleet.transport.black_holes import Probe
+from hubfleet.transport.channel import Message
+from hubfleet.transport.messenger import Reply
 
 MIN_TIMEOUT_SECONDS = 1.0
 MIN_TIMEOUT_HEARTBEATS = 0.5
@@ -19,6 +21,11 @@ RESEND_SHARE = 0.5  # Of the time for sending a failed peer's chunks again.
 BACKOFF_FACTOR = 1.5
 MAX_BACKOFF = 8.0  # Every timeout is then beyond failure_timeout.
 DECAY_PER_ROUND = 0.95
+PASSIVE_INTERVAL_COUNT = 1.5  # For this many ping intervals, a peer's own ping replaces those to it.
+
+
+class Ping(Message, frozen=True):
+    """Answered with True."""
 
 
 class FailureDetector:
@@ -28,7 +35,10 @@ class FailureDetector:
         """Multiplies each timeout. The coordinator raises it, and its heartbeats spread it."""
         self._context = context
         self._get_open_time = get_open_time
+        self._ping_times: dict[int, float] = {}
+        """When each peer's latest ping arrived."""
         context.ledger_changed.subscribe(self._decay_backoff)
+        context.messenger.serve(Ping, self._serve_ping)
 
     @property
     def hub_timeout(self) -> float:
@@ -80,12 +90,20 @@ class FailureDetector:
             if open_time is None or open_time - get_time() > context.settings.progress_window:
                 await asyncio.sleep(context.heartbeat_interval)
                 continue
-            await asyncio.sleep(min(timeout / 4, self.backoff * context.heartbeat_interval / 2))
+            await asyncio.sleep(interval := min(timeout / 4, self.backoff * context.heartbeat_interval / 2))
+            passive_seconds = PASSIVE_INTERVAL_COUNT * interval
+            while (delay := self._ping_times.get(peer_id, -math.inf) + passive_seconds - get_time()) > 0:
+                on_response()
+                await asyncio.sleep(max(delay, 0.001))
             try:
                 async with asyncio.timeout(timeout / 2):
                     await context.messenger.call(
-                        peer_id, Probe(b""), bytes, may_forward=may_forward, extra_timeout=timeout
+                        peer_id, Ping(), bool, may_forward=may_forward, extra_timeout=timeout
                     )
             except OSError:
                 return peer_id
             on_response()
+
+    async def _serve_ping(self, sender: int, request: Ping, payload: Buffer) -> Reply:
+        self._ping_times[sender] = get_time()
+        return True, b""
