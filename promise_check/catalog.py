@@ -12,6 +12,7 @@ from promise_check.feature_scenarios import (
     disks,
     forks,
     monitoring,
+    nat,
     odd_training,
     operators,
     precision,
@@ -99,5 +100,21 @@ SCENARIOS = {
         create_settings((3, 2, 1), precision="compact", extra_tensors=tuple(INITIAL_TENSORS)),
     ),
     "dtypes": (updates.run_arithmetic, create_settings((3, 2, 1), extra_tensors=tuple(INITIAL_TENSORS))),
+    "nat_forwarder": (
+        nat.run_forwarder_loss,
+        Settings((1, 1, 2, *[1] * 7), 250_000, 12, 8, nat_sites=tuple(f"s{index}" for index in range(2, 10))),
+    ),
+    "nat_random": (scenarios.run_random_faults, create_settings((2, 3, 2, 1, 1), nat_sites=("s1", "s2"))),
+    "nat_roster": (scenarios.run_roster_changes, Settings((2, 3, 2, 1, 1), nat_sites=("s1", "s2"))),
+    "nat_remove_holders": (
+        operators.run_holder_removals,
+        Settings((4, 3, 3, 2, 1), nat_sites=("s1", "s3", "s4")),
+    ),
+    "nat_remote_acknowledgement": (
+        destruction.run_remote_acknowledgement,
+        Settings((3, 3, 3, 1), nat_sites=("s0", "s1")),
+    ),
+    "nat_symbols": (destruction.run_symbols, Settings((4, 4, 3, 1), nat_sites=("s2", "s3"))),
+    "nat_recover": (recovery.run_lost_stores, create_recovery_settings((3, 2, 1), nat_sites=("s0", "s1"))),
     "monitoring": (monitoring.run_monitoring, create_settings()),
 }

@@ -57,6 +57,8 @@ class Fleet:
         self.processes: dict[str, psutil.Popen] = {}
         self.network = Network()
         addresses = {peer: self.network.add_host(self.get_host(peer)) for peer in self.members}
+        for site in settings.nat_sites:
+            self.network.add_nat(set(map(self.get_host, self.list_site_members(site))))
         provision_fleet(old_command if self.old_release_peers else command, settings, addresses, directory)
         self.recorder = start_record(directory, settings, seed)
         self.clients = Clients(settings, self.recorder, seed)
@@ -107,10 +109,17 @@ class Fleet:
     def _find_quorum_component(self, peers: set[str]) -> set[str]:
         """Return those of `peers` that are connected to a quorum of them, directly or through each other."""
         hosts = set(map(self.get_host, peers))
+        nat_sites = {
+            self.get_host(peer): site
+            for peer in peers
+            if (site := self.sites[peer]) in self.settings.nat_sites
+        }
         while hosts:
             component = [hosts.pop()]
             for host in component:
                 neighbours = {other for other in hosts if (host, other) not in self.blocked_host_pairs}
+                if site := nat_sites.get(host):  # Two sites behind NAT have no path between them.
+                    neighbours = {other for other in neighbours if nat_sites.get(other, site) == site}
                 hosts -= neighbours
                 component += neighbours
             connected = {peer for peer in peers if self.get_host(peer) in component}

@@ -6,11 +6,13 @@ Faults are nftables rules on the forward hook, so they never affect the clients'
 import json
 import re
 import subprocess
+from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
 
 LARGE_PACKET_MATCH = "meta length > 1400"
 RANDOM_QUARTER_MATCH = "numgen random mod 4 == 0"
+NAT_IDLE_SECONDS = 10
 
 
 def run_program(*arguments: object, input_text: str | None = None) -> str:
@@ -51,6 +53,34 @@ class Network:
             run_program(*self.get_command_prefix(host), "ip", "-batch", "-", input_text=host_commands)
             self.addresses[host] = f"{subnet}.2"
         return self.addresses[host]
+
+    def add_nat(self, hosts: Iterable[str]) -> None:
+        """Masquerade a site. Nobody else can dial `hosts`, and an idle flow is lost without a reset."""
+        site = f"{{ {', '.join(self.addresses[host] for host in hosts)} }}"
+        commands = f"""add table ip nat
+            add chain ip nat source {{type nat hook postrouting priority srcnat;}}
+            add chain ip nat forward {{type filter hook forward priority 10;}}
+            add chain ip nat input {{type filter hook input priority 0;}}
+            add rule ip nat source ip saddr {site} ip daddr != {site} masquerade fully-random
+            add rule ip nat forward ip saddr {site} ip daddr != {site} ct state invalid counter drop
+            add rule ip nat forward ip saddr != {site} ip daddr {site} ct state new,invalid counter drop comment "dials"
+            add rule ip nat input ct state invalid tcp sport & 1 == 0 drop\n"""  # The ports of the APIs are odd.
+        run_program("nft", "-f", "-", input_text=commands)
+        Path("/proc/sys/net/netfilter/nf_conntrack_tcp_timeout_established").write_text(str(NAT_IDLE_SECONDS))
+        Path("/proc/sys/net/netfilter/nf_conntrack_tcp_loose").write_text("0")
+
+    def count_nat_dials(self) -> int:
+        """Return the packets that other sites have sent to the addresses behind a NAT."""
+        rules = run_program("nft", "list chain ip nat forward")
+        return sum(map(int, re.findall(r'packets (\d+) .* comment "dials"', rules)))
+
+    def read_received_bytes(self, host: str) -> Counter[str]:
+        """Return the bytes that the open connections of `host` have received, by the remote host."""
+        hosts, counts = {address: name for name, address in self.addresses.items()}, Counter()
+        output = run_program(*self.get_command_prefix(host), "ss", "-HOtin")
+        for address, byte_count in re.findall(r"([\d.]+):\d+ +[a-z].*bytes_received:(\d+)", output):
+            counts[hosts.get(address, address)] += int(byte_count)
+        return counts
 
     def get_command_prefix(self, host: str) -> list[str]:
         return ["nsenter", f"--net=/run/netns/{host}"]

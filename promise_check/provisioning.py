@@ -33,6 +33,12 @@ def provision_fleet(
     rows.insert(0, INVENTORY_HEADER)
     if settings.has_eight_bit_batches:
         rows = [f"{row},{8 if index else 'batch_bits'}" for index, row in enumerate(rows)]
+    if settings.nat_sites:
+        cells = [
+            "outbound_only",
+            *(str(site in settings.nat_sites) for site in settings.assign_sites().values()),
+        ]
+        rows = [f"{row},{cell}" for row, cell in zip(rows, cells, strict=True)]
     (directory / "peers.csv").write_text("\n".join([*rows, ""]))
     weights = create_initial_weights(settings.parameter_count)
     weights |= {name: INITIAL_TENSORS[name] for name in settings.extra_tensors}

@@ -25,6 +25,7 @@ class Settings:
     precision: str = "exact"  # At the start.
     has_controls: bool = False  # The operator pins, replaces the model, pauses and changes settings.
     has_eight_bit_batches: bool = False  # The inventory of the old release has `batch_bits` 8.
+    nat_sites: tuple[str, ...] = ()  # They are `outbound_only`, behind a NAT that drops idle flows.
     poll_interval: float = 0.2
     isolation_limit: float = 15
     catch_up_limit: float = 60

@@ -9,6 +9,7 @@ import msgspec
 from hubfleet.ledger.roster import Member, Roster, Settings
 
 SPARE_COUNT = 8
+MIN_NAT_IDLE_HEARTBEATS = 4
 
 
 @dataclass(frozen=True)
@@ -22,6 +23,8 @@ class Site:
     """The roster states this multiple of the site's true link rates."""
     round_trip_time: float | None = None
     """To a site with the same value. None draws it from FleetConfig.wan_latency."""
+    is_outbound_only: bool = False
+    """The site is behind NAT, and the roster says so."""
 
 
 @dataclass(frozen=True)
@@ -48,6 +51,8 @@ class FleetConfig:
     latency_jitter: float = 0.5
     """Each frame is delayed by a random extra of up to this multiple of the latency."""
     connection_timeout: float = 900.0
+    nat_idle_timeout: float = 30.0
+    """After this time without a frame, a connection through NAT loses all further ones, in both directions."""
     disk_latency: float = 0.005
     max_clock_drift: float = 1e-3
     status_sample_heartbeats: float = 1.0
@@ -81,7 +86,9 @@ class FleetConfig:
         return self.scaled_model_bytes / (4 * self.value_count) if self.scaled_model_bytes else 1
 
     def create_roster(self) -> Roster:
-        return Roster(tuple(self.create_members()[: self.peer_count]), self.settings)
+        members = tuple(self.create_members()[: self.peer_count])
+        sites = sorted(f"s{index}" for index, site in enumerate(self.sites) if site.is_outbound_only)
+        return Roster(members, self.settings, outbound_only_sites=tuple(sites))
 
     def create_members(self) -> list[Member]:
         """Link rates are divided by byte_scale, so that a peer's estimate of a transfer time is right."""
@@ -139,6 +146,19 @@ def add_spares(config: FleetConfig, rng: random.Random) -> FleetConfig:
     sites = (*config.sites, replace(max(config.sites, key=lambda site: site.uplink_mbit or 0), peer_count=0))
     indexes = tuple(rng.choice((len(sites) - 1, rng.randrange(len(sites)))) for _ in range(SPARE_COUNT))
     return replace(config, sites=sites, spare_site_indexes=indexes)
+
+
+def add_nat(config: FleetConfig, rng: random.Random) -> FleetConfig:
+    """Return config with some of its sites behind NAT, and at least one not. The timeout is the shortest supported."""
+    share, kept_index = rng.choice((0.3, 0.5, 0.8)), rng.choice(config.site_indexes[: config.peer_count])
+    sites = tuple(
+        replace(site, is_outbound_only=index != kept_index and rng.random() < share)
+        for index, site in enumerate(config.sites)
+    )
+    heartbeat = config.settings.heartbeat_interval * (
+        2 if config.spare_site_indexes else 1
+    )  # A change may double it.
+    return replace(config, sites=sites, nat_idle_timeout=MIN_NAT_IDLE_HEARTBEATS * heartbeat)
 
 
 def add_timed_training(config: FleetConfig) -> FleetConfig:

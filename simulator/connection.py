@@ -38,6 +38,7 @@ class VirtualConnection:
     key_generation = 0
     is_provisional = False
     has_small_packets = False
+    _has_lost_nat_entry = False
 
     def __init__(self, interface: "NetworkInterface", peer_id: int) -> None:
         network = interface.network
@@ -53,6 +54,9 @@ class VirtualConnection:
         self._links = network.get_links(self._local_id, peer_id)
         self._counters = network.get_counters(self._local_id, peer_id)
         self._last_arrival_time = 0.0
+        self._is_through_nat = not (
+            network.can_dial(self._local_id, peer_id) and network.can_dial(peer_id, self._local_id)
+        )
         self._is_severed = False
         self._unsent: deque[Frame] = deque()
         self._busy_link_count = 0
@@ -68,6 +72,8 @@ class VirtualConnection:
             self.close()
             return
         network = self._network
+        if self._is_through_nat:
+            self._expire_nat_entry()
         size = FRAME_OVERHEAD_BYTES + len(header) + len(payload) * network.byte_scale
         network.trace_hash = hash((network.trace_hash, self._scheduler.now, self.peer_id, crc32(header)))
         for tap in network.taps if self._interface.is_listening else ():
@@ -124,6 +130,15 @@ class VirtualConnection:
         if self._stalled:
             self.sever()
         self._release()
+
+    def _expire_nat_entry(self) -> None:
+        """A frame that a link is still transmitting keeps the entry."""
+        now, remote = self._scheduler.now, self.remote
+        idle_seconds = now - max(self._last_arrival_time, remote._last_arrival_time)
+        if idle_seconds > self._network.nat_idle_timeout and not (
+            self._busy_link_count or remote._busy_link_count
+        ):
+            self._has_lost_nat_entry = remote._has_lost_nat_entry = True
 
     def _release(self) -> None:
         if self.is_closed:
@@ -186,7 +201,8 @@ class VirtualConnection:
         is_large = frame[2] > BLACK_HOLE_MTU_BYTES or (
             network.has_large_handshakes and (frame is _HELLO or frame is _ACCEPT)
         )
-        return network.can_send(self._local_id, self.peer_id, is_large and not self.has_small_packets)
+        is_routed = network.can_send(self._local_id, self.peer_id, is_large and not self.has_small_packets)
+        return is_routed and not self._has_lost_nat_entry
 
     def _arrive(self, frame: Frame) -> None:
         if self._is_severed and frame is not _RESET:

@@ -9,7 +9,10 @@ from simulator.network import VirtualNetwork
 
 
 class Connectivity:
-    """Two hosts are connected if a chain of healthy hosts joins them, each hop working in both directions."""
+    """Two hosts are connected if a chain of healthy hosts joins them, each hop working in both directions.
+
+    Two sites behind NAT have no hop between them.
+    """
 
     def __init__(self, hosts: Sequence[Host], network: VirtualNetwork, membership: Membership) -> None:
         self.connected_since = [math.inf] * len(hosts)
@@ -68,12 +71,16 @@ class Connectivity:
 
     def _find_majority(self, peer_ids: list[int], is_adjacent: Callable[[int, int], bool]) -> set[int]:
         """Return the connected component of at least quorum_size of peer_ids, or an empty set."""
+        can_dial = self._network.can_dial
         while len(peer_ids) >= self._quorum_size:
             component = [peer_ids.pop()]
             for member in component:
                 remaining: list[int] = []
                 for peer_id in peer_ids:
-                    (component if is_adjacent(member, peer_id) else remaining).append(peer_id)
+                    is_joined = is_adjacent(member, peer_id) and (
+                        can_dial(member, peer_id) or can_dial(peer_id, member)
+                    )
+                    (component if is_joined else remaining).append(peer_id)
                 peer_ids = remaining
             if len(component) >= self._quorum_size:
                 return set(component)

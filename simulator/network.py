@@ -65,6 +65,14 @@ class VirtualNetwork:
         """The (source id, destination id) pairs whose new connections a firewall refuses."""
         self.dropped_dials: set[tuple[int, int]] = set()
         """The pairs whose SYNs are dropped, as by a NAT. A connection in the other direction works."""
+        self.nat_idle_timeout = config.nat_idle_timeout
+        self.nat_dial_count = 0
+        """The dials to addresses that are valid only in another site."""
+        self.nat_peers = {
+            peer_id
+            for peer_id, index in enumerate(config.site_indexes)
+            if config.sites[index].is_outbound_only
+        }
         self.on_change: Callable[[], None] = lambda: None
         self.peer_ports = [self._create_port(config.lan_mbit, config.lan_mbit) for _ in self.blocked]
         self.site_ports = [self._create_port(site.uplink_mbit, site.downlink_mbit) for site in config.sites]
@@ -94,6 +102,11 @@ class VirtualNetwork:
         if len(pairs) > 1:
             counters += pairs[0][0].wan_sent, pairs[0][1].wan_received
         return counters
+
+    def can_dial(self, source_id: int, destination_id: int) -> bool:
+        """Return whether no NAT prevents it."""
+        is_in_site = self._site_indexes[source_id] == self._site_indexes[destination_id]
+        return is_in_site or destination_id not in self.nat_peers
 
     def can_send(self, source_id: int, destination_id: int, is_large: bool = False) -> bool:
         blocked = self.blocked if is_large else self.fully_blocked
@@ -228,10 +241,12 @@ class NetworkInterface:
 
     async def _reach_listener(self, peer_id: int, address: str) -> "NetworkInterface":
         network = self.network
+        is_dropped = not network.can_dial(self.peer_id, peer_id)
+        network.nat_dial_count += is_dropped and bool(address)
         for retry_delay in SYN_RETRY_SECONDS:
             await asyncio.sleep(2 * network.get_latency(self.peer_id, peer_id))
             is_routed = network.can_send(self.peer_id, peer_id) and network.can_send(peer_id, self.peer_id)
-            if is_routed and (self.peer_id, peer_id) not in network.dropped_dials:
+            if is_routed and not is_dropped and (self.peer_id, peer_id) not in network.dropped_dials:
                 break
             await asyncio.sleep(retry_delay)
         else:

@@ -11,7 +11,7 @@ from typing import TextIO
 import msgspec
 
 from simulator.checkers.p5_progress import MAX_COMMIT_GAP_SECONDS
-from simulator.config import FleetConfig, add_spares, add_timed_training, generate_config
+from simulator.config import FleetConfig, add_nat, add_spares, add_timed_training, generate_config
 from simulator.faults.absences import MAX_ABSENT_ROUND_COUNT, leave_with_updates
 from simulator.faults.bootstrap import (
     bootstrap_after_window,
@@ -71,6 +71,9 @@ FIRST_COMPACT_SEED = 1_200_000_000
 """Lower seeds are exact throughout."""
 FIRST_TIMED_TRAINING_SEED = 1_400_000_000
 """From here on, the trainers of every third seed start in time for the round's opening."""
+FIRST_NAT_SEED = 1_600_000_000
+"""Lower seeds lack outbound-only sites."""
+NAT_PROBABILITY = 0.5
 DENSE_TENSOR_PROBABILITY = 0.7
 
 
@@ -127,6 +130,7 @@ def run_seed(
     config = _draw_precision(seed, config, fault_names)
     if seed >= FIRST_TIMED_TRAINING_SEED and (seed - FIRST_TIMED_TRAINING_SEED) % 3 == 0:
         config = add_timed_training(config)
+    config = _draw_nat(seed, config)
     absence_rng = random.Random(f"{seed}/absence")
     if has_absence := _draw_absence(seed, config, absence_rng, fault_names):
         settings = msgspec.structs.replace(config.settings, max_staleness=absence_rng.choice((0, 1, 4)))
@@ -193,7 +197,7 @@ def _run_recovery_seed(
     seed: int, timeline: TextIO | None, has_peer_logs: bool, fault_names: Collection[str]
 ) -> SeedResult:
     start_time, config = time.process_time(), generate_recovery_config(random.Random(f"{seed}/config"))
-    config = _draw_precision(seed, config, fault_names)
+    config = _draw_nat(seed, _draw_precision(seed, config, fault_names))
     with Simulation(config, seed, timeline, has_peer_logs) as simulation:
         simulation.write_line("scenario", str(config))
         run = RecoveryRun(simulation, fault_names)
@@ -244,6 +248,11 @@ def _draw_precision(seed: int, config: FleetConfig, fault_names: Collection[str]
     is_drawn = seed >= FIRST_COMPACT_SEED and rng.random() < DENSE_TENSOR_PROBABILITY
     is_named = ChangeFaults.change_precision.__name__ in fault_names
     return draw_precision(config, rng) if is_drawn or is_named else config
+
+
+def _draw_nat(seed: int, config: FleetConfig) -> FleetConfig:
+    rng = random.Random(f"{seed}/nat")
+    return add_nat(config, rng) if seed >= FIRST_NAT_SEED and rng.random() < NAT_PROBABILITY else config
 
 
 def _draw_absence(seed: int, config: FleetConfig, rng: random.Random, fault_names: Collection[str]) -> bool:

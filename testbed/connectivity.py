@@ -68,7 +68,8 @@ def _find_components(
         while frontier:
             site = frontier.pop()
             for other in list(unvisited):
-                if not is_cut(pair in condition.blocked for pair in ((site, other), (other, site))):
+                is_blocked = is_cut(pair in condition.blocked for pair in ((site, other), (other, site)))
+                if not (is_blocked or {site, other} <= history.outbound_only_sites):
                     component |= unvisited.pop(other)
                     frontier.append(other)
         components.append(component)

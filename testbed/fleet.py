@@ -32,6 +32,7 @@ class Fleet(PeerProcesses):
         self.model_size = len(model)
         rows = [self._build_row(site, name) for site in sites for name in site.list_peer_names()]
         self.site_by_peer: dict[str, str] = {row["name"]: row["site"] for row in rows}
+        self.outbound_only_sites = frozenset(site.name for site in sites if site.is_outbound_only)
         self.names = list(self.site_by_peer)
         model_path = directory / "initial.safetensors"
         model_path.write_bytes(model)
@@ -60,7 +61,9 @@ class Fleet(PeerProcesses):
             "api_address": api_address,
             "uplink_mbit": site.uplink_mbit,
             "downlink_mbit": site.downlink_mbit,
-        }
+        } | (
+            {"outbound_only": True} if site.is_outbound_only else {}
+        )  # Older source directories lack the column.
 
     def get_peer_directory(self, name: str) -> Path:
         return self.directory / "fleet" / "peers" / name

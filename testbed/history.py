@@ -81,6 +81,7 @@ class FaultEvent(msgspec.Struct):
 class History(msgspec.Struct):
     site_by_peer: dict[str, str]
     max_staleness: int
+    outbound_only_sites: frozenset[str] = frozenset()
     conditions: list[Condition] = []
     faults: list[FaultEvent] = []
     samples: dict[str, list[Sample]] = {}

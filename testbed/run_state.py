@@ -19,6 +19,7 @@ class RunState:
         self.history = History(
             fleet.site_by_peer,
             fleet.settings.max_staleness,
+            fleet.outbound_only_sites,
             conditions=[Condition(self.start_time)],
             samples={name: [] for name in fleet.names},
             byte_counts={site: {} for site in fleet.site_by_peer.values()},

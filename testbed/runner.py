@@ -41,20 +41,29 @@ def create_network(scenario: Scenario, sites: Sequence[Site]) -> NetworkProvider
     if reason := find_unavailable_reason():
         raise ConfigurationError(f'network.provider = "namespaces" is unavailable: {reason}')
     options = scenario.network
-    return NamespaceNetwork(sites, options.queue_seconds, options.congestion_control, options.mtu)
+    return NamespaceNetwork(
+        sites, options.queue_seconds, options.congestion_control, options.mtu, None, options.nat_idle_seconds
+    )
 
 
 def build_inventory_sites(scenario: Scenario, sites: list[Site]) -> list[Site]:
     """Return the rates that the peers are told. "wrong" swaps the slowest with the fastest, and so on."""
     match scenario.fleet.inventory_rates:
         case "none":
-            return [Site(site.name, site.peer_count) for site in sites]
+            return [Site(site.name, site.peer_count, None, None, site.is_outbound_only) for site in sites]
         case "wrong":
             shuffled = random.Random(scenario.seed).sample(sites, len(sites))
             ranked = sorted(shuffled, key=lambda site: site.uplink_mbit or 0)
             opposite = dict(zip(ranked, reversed(ranked), strict=True))
             return [
-                Site(s.name, s.peer_count, opposite[s].uplink_mbit, opposite[s].downlink_mbit) for s in sites
+                Site(
+                    s.name,
+                    s.peer_count,
+                    opposite[s].uplink_mbit,
+                    opposite[s].downlink_mbit,
+                    s.is_outbound_only,
+                )
+                for s in sites
             ]
     return sites
 

@@ -46,6 +46,8 @@ class FleetTable(_Table, frozen=True):
     sites_file: str | None = None
     """A CSV file, relative to the scenario file, which replaces the four keys above."""
     rate_scale: Positive = 1.0
+    nat_max_uplink_mbit: Annotated[float, msgspec.Meta(ge=0)] = 0.0
+    """The sites with at most this uplink, before rate_scale, are outbound-only and behind NAT."""
     inventory_rates: Literal["true", "wrong", "none"] = "true"
     parameter_count: Count = 10_000
     adapter_rank: Annotated[int, msgspec.Meta(ge=0)] = 0
@@ -58,6 +60,7 @@ class NetworkTable(_Table, frozen=True):
     congestion_control: Annotated[str, msgspec.Meta(pattern=r"^[a-z0-9_]+$")] = "cubic"
     mtu: Annotated[int, msgspec.Meta(ge=1500, le=9000)] = 1500
     """Larger frames save CPU between machines. Rates and byte counts stay those of an MTU of 1500."""
+    nat_idle_seconds: Count = 10
 
 
 class BoxesTable(_Table, frozen=True):
@@ -153,6 +156,8 @@ class Scenario(_Table, frozen=True):
         actions += self.random_faults.actions if self.random_faults else ()
         if "partition" in actions and self.network.provider == "loopback":
             raise ValueError('the action "partition" needs network.provider = "namespaces"')
+        if self.fleet.nat_max_uplink_mbit and self.network.provider == "loopback":
+            raise ValueError('fleet.nat_max_uplink_mbit needs network.provider = "namespaces"')
 
     @property
     def precision(self) -> str:
@@ -235,4 +240,13 @@ def build_sites(fleet: FleetTable) -> list[Site]:
         except (OSError, KeyError, ValueError) as error:
             raise ConfigurationError(f"cannot read sites_file {fleet.sites_file}: {error!r}") from error
     scale = fleet.rate_scale
-    return [Site(name, size, up and up * scale, down and down * scale) for name, size, up, down in rows]
+    return [
+        Site(
+            name,
+            size,
+            up and up * scale,
+            down and down * scale,
+            (up or math.inf) <= fleet.nat_max_uplink_mbit,
+        )
+        for name, size, up, down in rows
+    ]

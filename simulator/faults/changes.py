@@ -145,6 +145,8 @@ class ChangeFaults:
         if rng.random() < 0.3:
             model = rng.choice(fleet.hosts).member
             member = targets[0].member
+            if {model.id, member.id} & fleet.network.nat_peers:
+                return  # The host stays in its LAN, so the roster would be wrong.
             updated = [msgspec.structs.replace(model, id=member.id, name=member.name, address=member.address)]
         yield from self._submit(updated=updated)
 
@@ -255,6 +257,8 @@ class ChangeFaults:
         Saved rounds and updates are not protected here: the fleet must hand them over, or refuse the change.
         """
         staying = self._context.fleet.list_other_hosts(removed)
+        if self._context.fleet.network.nat_peers.issuperset(host.id for host in (*staying, *added)):
+            return False  # The command refuses a fleet without a dialable site.
         intact_count = sum(host.is_intact and host.has_joined for host in staying)
         return len(staying) >= MIN_MEMBER_COUNT and 2 * intact_count > max(5, len(staying) + len(added))
 

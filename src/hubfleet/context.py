@@ -151,8 +151,19 @@ class PeerContext:
 
     def is_in_site(self, peer_id: int) -> bool:
         """Return whether peer_id is in this peer's site."""
+        return self.get_site(peer_id) == self.member.site
+
+    def get_site(self, peer_id: int) -> str | None:
         member = self.roster.all_by_id.get(peer_id)
-        return member is not None and member.site == self.member.site
+        return member.site if member else None
+
+    @property
+    def is_outbound_only(self) -> bool:
+        return self.roster.is_outbound_only(self.peer_id)
+
+    def is_dialable(self, peer_id: int) -> bool:
+        """Return False for a peer of another, outbound-only site, whose address means nothing here."""
+        return not self.roster.is_outbound_only(peer_id) or self.is_in_site(peer_id)
 
     def verify_change(self, change: SignedChange | None) -> None:
         """Raise ValueError unless change is None, or has the signature of this fleet's admin key or of its signer.

@@ -26,6 +26,8 @@ BURST_SECONDS = 0.005
 MIN_BURST_FRAMES = 2
 MIN_QUEUE_FRAMES = 32
 FIRST_PORT = 7000  # Below the ephemeral range, so that no outgoing connection takes a stopped peer's port.
+NAT_IDLE_SECONDS = 10
+PRIVATE_ADDRESS = "192.168.1.2"  # On one machine, every site behind NAT has this address.
 _ETHERNET_HEADER_BYTES = 14
 _TCP_IP_HEADER_BYTES = 52
 
@@ -93,6 +95,7 @@ class NamespaceNetwork:
         congestion_control: str = "cubic",
         mtu: int = ETHERNET_MTU,
         placement: Placement | None = None,
+        nat_idle_seconds: int = NAT_IDLE_SECONDS,
     ) -> None:
         placement = placement or Placement({site.name: [""] for site in sites}, {}, "")
         self._mtu, self._queue_seconds = mtu, queue_seconds
@@ -114,6 +117,8 @@ class NamespaceNetwork:
             for site in sites:
                 if site.name in self._modems:
                     self._configure_modem(site, queue_seconds)
+                if site.name in self._modems and site.is_outbound_only:
+                    self._configure_nat(self._modems[site.name], nat_idle_seconds)
                 if site.name in self._hosts:
                     self._configure_hosts(site, congestion_control)
         except BaseException:
@@ -196,6 +201,23 @@ class NamespaceNetwork:
         rates = {"wan": site.uplink_mbit, "lan": site.downlink_mbit}
         modem.run_script("tc", [self._format_shaper(*link, queue_seconds) for link in rates.items()])
 
+    def _configure_nat(self, modem: Namespace, idle_seconds: int) -> None:
+        """A flow that has expired loses its packets in both directions, without a reset."""
+        modem.run_script(
+            "nft",
+            [
+                "add table ip nat",
+                "add chain ip nat source { type nat hook postrouting priority srcnat; }",
+                "add rule ip nat source oifname wan masquerade fully-random",
+                "add chain ip nat forward { type filter hook forward priority 0; policy drop; }",
+                "add rule ip nat forward ct state established,related accept",
+                "add rule ip nat forward iifname lan ct state new accept",
+                "add chain ip nat input { type filter hook input priority 0; policy drop; }",
+            ],
+        )
+        modem.set_sysctl("net/netfilter/nf_conntrack_tcp_timeout_established", str(idle_seconds))
+        modem.set_sysctl("net/netfilter/nf_conntrack_tcp_loose", "0")
+
     def _configure_hosts(self, site: Site, congestion_control: str) -> None:
         own, hosts = self._local_parts[site.name], self._hosts[site.name]
         lines = ["link set lo up", "link set api up", f"address add {own.api_address}/16 dev api"]
@@ -212,11 +234,21 @@ class NamespaceNetwork:
             lines += [_format_neighbor(other.lan_address, "site") for other in siblings]
             lines += [f"route add {o.address} via {o.lan_address} src {own.address}" for o in siblings]
             hosts.set_sysctl("net/ipv4/ip_forward", "1")
-        lines.append(f"route add 10.1.0.0/16 via {gateway} src {own.address} congctl {congestion_control}")
+        if site.is_outbound_only:
+            lines.append(f"address add {PRIVATE_ADDRESS} dev lo")
+        for prefix in ("10.1.0.0/16", "10.2.0.0/16"):  # The second has the outer addresses of the NATs.
+            lines.append(f"route add {prefix} via {gateway} src {own.address} congctl {congestion_control}")
         hosts.run_script("ip", lines)
 
     def allocate_addresses(self, site: str) -> tuple[str, str]:
-        return self._local_parts[site].allocate_addresses()
+        address, api_address = self._local_parts[site].allocate_addresses()
+        if self._sites[site].is_outbound_only:
+            address = f"{PRIVATE_ADDRESS}:{address.rpartition(':')[2]}"
+        return address, api_address
+
+    def _get_outer_address(self, site: str) -> IPv4Address:
+        part = self._local_parts[site]
+        return part.modem_address if self._sites[site].is_outbound_only else part.address
 
     def get_namespace_path(self, site: str) -> str:
         return self._hosts[site].path
@@ -230,7 +262,7 @@ class NamespaceNetwork:
     def block_pairs(self, pairs: Collection[SitePair]) -> None:
         lines = ["flush set bridge faults blocked"]
         if pairs:
-            elements = (f"{self._local_parts[a].address} . {self._local_parts[b].address}" for a, b in pairs)
+            elements = (f"{self._get_outer_address(a)} . {self._get_outer_address(b)}" for a, b in pairs)
             lines.append(f"add element bridge faults blocked {{ {', '.join(elements)} }}")
         self._switch.run_script("nft", lines)  # One transaction: no packet passes between the two lines.
 

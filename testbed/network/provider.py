@@ -17,6 +17,8 @@ class Site(msgspec.Struct, frozen=True):
     peer_count: int
     uplink_mbit: float | None = None
     downlink_mbit: float | None = None
+    is_outbound_only: bool = False
+    """Its modem masquerades, and drops every packet from outside that belongs to no connection from inside."""
 
     def list_peer_names(self) -> list[str]:
         return [f"{self.name}-{index:03d}" for index in range(self.peer_count)]

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import os
 import socket
+import time
 from contextlib import ExitStack, closing, suppress
 
 import pytest
@@ -55,6 +56,19 @@ def test_partition_blocks_only_its_direction_and_heals() -> None:
         assert all(is_delivered(network, *pair) for pair in ("ba", "ac", "cb", "aa"))
         network.block_pairs([])
         assert is_delivered(network, "a", "b")
+
+
+def test_nat_hides_its_site_and_drops_an_idle_flow() -> None:
+    sites = [Site("open", 1), Site("nat", 1, is_outbound_only=True)]
+    with closing(NamespaceNetwork(sites, nat_idle_seconds=3)) as network:
+        inner, outer = open_connection(network, "nat", "open")
+        with inner, outer:
+            assert outer.getpeername()[0] != inner.getsockname()[0]
+            inner.settimeout(1)
+            time.sleep(4)
+            outer.sendall(b"x")
+            with pytest.raises(TimeoutError):
+                inner.recv(1)
 
 
 def test_only_bytes_between_sites_are_counted() -> None:

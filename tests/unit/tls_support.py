@@ -41,6 +41,7 @@ class PermissiveDirectory:
     """An admission.MemberDirectory that accepts every certificate, with every peer at address."""
 
     ledger_epoch = installed_epoch = required_epoch = LOWEST_EPOCH
+    is_outbound_only = False
 
     def __init__(self, address):
         self.address = address
@@ -56,6 +57,12 @@ class PermissiveDirectory:
 
     def get_removal_proof(self, peer_id):
         return b""
+
+    def get_site(self, peer_id):
+        return str(peer_id)
+
+    def is_dialable(self, peer_id):
+        return True
 
     def is_in_site(self, peer_id):
         return False

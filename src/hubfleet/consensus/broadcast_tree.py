@@ -91,6 +91,9 @@ class BroadcastTree:
 
     def find_next_hop(self, target: int) -> int | None:
         """Return the child that forwarded the response of target, or else the parent."""
+        is_outbound_only = self._context.roster.is_outbound_only(target)
+        if is_outbound_only and (next_hop := self._links.find_partition_hop(target)) not in (None, target):
+            return next_hop
         parent = self.parent
         neighbours = [peer_id for peer_id in self._links.get_peer_ids() if peer_id != target]
         routes = self._routes.items() if target >= 0 else ()  # Forward.target has no bound.

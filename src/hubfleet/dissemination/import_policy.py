@@ -83,15 +83,20 @@ def _iterate_parents(roster: Roster, roots: Sequence[Member], order: Sequence[Me
     """Yield the parent of each member of order, which has one per site.
 
     Each group of IMPORT_FAN_OUT sites gets the root or earlier site that would have the most uplink per child. Slow
-    sources come last, since they are asked only after a stall. Equal rates give a balanced forest.
+    sources come last, since they are asked only after a stall, and an outbound-only site cannot be dialled for a link.
+    Equal rates give a balanced forest.
     """
     members = [*roots, *order]
-    candidates: list[tuple[bool, float, int, int]] = []
+    candidates: list[tuple[tuple[bool, ...], float, int, int]] = []
 
     def add_candidate(index: int, child_count: int) -> None:
-        if child_count <= MAX_IMPORT_FAN_OUT:
-            load = child_count / members[index].uplink_bytes_per_second
-            heapq.heappush(candidates, (roster.is_slow_source(members[index].id), load, index, child_count))
+        peer_id, load = members[index].id, child_count / members[index].uplink_bytes_per_second
+        filters = (
+            roster.is_outbound_only(peer_id),
+            child_count > MAX_IMPORT_FAN_OUT,
+            roster.is_slow_source(peer_id),
+        )
+        heapq.heappush(candidates, (filters, load, index, child_count))
 
     for index in range(len(roots)):
         add_candidate(index, IMPORT_FAN_OUT)

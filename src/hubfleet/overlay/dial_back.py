@@ -1,4 +1,4 @@
-"""Finds out whether peers of other sites can connect to this one. A peer behind NAT can only dial out."""
+"""Finds out whether peers of other sites can connect to this one, since a NAT or a firewall may be undeclared."""
 
 import math
 from collections.abc import Callable
@@ -34,7 +34,8 @@ class DialBackProbe:
         links.up_callbacks.append(self._on_link_up)
 
     def send_request_if_due(self) -> None:
-        if get_time() >= self._request_time and (channels := self._links.list_remote()):
+        is_due = get_time() >= self._request_time and not self._context.is_outbound_only
+        if is_due and (channels := self._links.list_remote()):
             self._request_time = get_time() + 2 * self._context.settings.request_timeout
             self._context.rng.choice(channels).send(DialBackRequest())
 

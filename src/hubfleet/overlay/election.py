@@ -217,6 +217,8 @@ class Election:
         """Return chosen, then peer_ids: by site diversity, link rate, rotation, status, frequency and seed."""
         by_id, link_deficits, is_filtered = self.roster.by_id, self.roster.link_deficits, self.is_filtered
         statuses = self._get_statuses([peer_id for peer_id in peer_ids if peer_id in by_id])
+        if self.roster.outbound_only_sites:
+            statuses = self._exclude_outbound_only(statuses, chosen)
         # One attempt in FILTERED_ATTEMPT_COUNT + 1 ignores the statuses too.
         if statuses and self.attempt % (FILTERED_ATTEMPT_COUNT + 1) != FILTERED_ATTEMPT_COUNT:
             # A slow peer that is REACHABLE must not exclude a fast one that is still UNVERIFIED.
@@ -236,6 +238,13 @@ class Election:
             return filters if is_filtered or chosen else (), -frequency, self._get_tie_break(peer_id)
 
         return _interleave_sites(sorted(statuses, key=get_rank), self.roster, chosen)
+
+    def _exclude_outbound_only(self, statuses: dict[int, Status], chosen: Sequence[int]) -> dict[int, Status]:
+        """Such a peer remains a candidate only if no dialable one can lead, which promise P5 needs."""
+        is_excluded = self.roster.is_outbound_only
+        dialable = {peer_id: status for peer_id, status in statuses.items() if not is_excluded(peer_id)}
+        has_leader = set(dialable.values()) - {Status.INELIGIBLE} or not all(map(is_excluded, chosen))
+        return dialable if has_leader else statuses
 
     def _get_statuses(self, peer_ids: Sequence[int]) -> dict[int, Status]:
         """A peer without a descriptor is UNVERIFIED, or UNREACHABLE if a peer of its site is."""

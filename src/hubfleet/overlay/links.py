@@ -13,6 +13,7 @@ from hubfleet.ledger.bitmap import has_bit
 from hubfleet.overlay.gateways import GATEWAY_COUNT, select_gateways
 from hubfleet.overlay.partition import PartitionGossip, PartitionMembership
 from hubfleet.overlay.reachability import SITE_HANDSHAKE_COUNT, ReachabilityScan, draw_dial_backoff
+from hubfleet.overlay.rendezvous import Rendezvous
 from hubfleet.overlay.search import PeerSearch
 from hubfleet.overlay.throttle import LinkThrottle
 from hubfleet.runtime.tasks import Signal, get_time
@@ -59,6 +60,7 @@ class Links:
         self._dialling: dict[int, bool] = {}  # Whether each dial counts towards the number of links.
         self._retry_times: dict[int, float] = {}
         self.search = PeerSearch(context)
+        self._rendezvous = Rendezvous(context)
         self._partition = PartitionMembership(context, self.broadcast)
         self._scan = ReachabilityScan(context, self._partition, self._dial_probed_member)
         self._needs_test_dial = False
@@ -91,6 +93,10 @@ class Links:
         gateways = select_gateways(context.site_peer_ids, context.ledger.record.live_peers)
         return self._isolated_round is not None or context.peer_id in gateways
 
+    def find_partition_hop(self, target: int) -> int | None:
+        """Return the next hop towards target while there is no quorum contact, and so perhaps no coordinator."""
+        return self._partition.find_next_hop(target) if self._scan.is_running else None
+
     def may_have_only_path(self) -> bool:
         """Return whether this peer was recently isolated, and its dials to other sites may still fail."""
         return self._isolated_round is not None and self._is_path_unverified()
@@ -118,7 +124,7 @@ class Links:
 
     def add_link(self, peer_id: int) -> None:
         """Dial peer_id unless it is a neighbour. As in a redraw, the oldest dialled link is then retired."""
-        if self.is_backing_off():
+        if self.is_backing_off() or not self._context.is_dialable(peer_id):
             return
         self._request_time = get_time()
         if peer_id not in self._dialling and peer_id not in self.get_peer_ids():
@@ -135,6 +141,7 @@ class Links:
 
     async def run(self) -> None:
         context = self._context
+        context.tasks.spawn(self._rendezvous.run())
         redraw_time = search_time = self._start_time = get_time()
         redraw_jitter = context.rng.uniform(0.5, 1.5)
         while not context.is_removed:
@@ -173,6 +180,8 @@ class Links:
 
     def _may_dial(self, peer_id: int, is_redraw: bool = False) -> bool:
         """During a scan, a redraw searches outside the partition, and such dials share the site's probe rate."""
+        if not self._context.is_dialable(peer_id):
+            return False
         if not self._scan.is_running or self._context.is_in_site(peer_id):
             return True
         return not is_redraw if has_bit(self._partition.members, peer_id) else self._scan.has_spare_rate()
@@ -300,13 +309,13 @@ class Links:
         return bool(candidates)
 
     def _draw_gateways(self) -> list[int]:
-        """Return random gateways of other sites, each with the same probability."""
+        """Return random gateways of other dialable sites, each with the same probability."""
         context = self._context
-        sites = [peer_ids for site, peer_ids in context.roster.by_site.items() if site != context.member.site]
+        sites = [ids for site, ids in context.roster.dialable_sites.items() if site != context.member.site]
         weights = [min(GATEWAY_COUNT, len(peer_ids)) for peer_ids in sites]
         return [
             context.rng.choice(select_gateways(peer_ids, context.ledger.record.live_peers))
-            for peer_ids in context.rng.choices(sites, weights, k=RANDOM_DRAW_ATTEMPTS)
+            for peer_ids in (context.rng.choices(sites, weights, k=RANDOM_DRAW_ATTEMPTS) if sites else ())
         ]
 
     async def _dial(self, peer_id: int) -> None:

@@ -6,7 +6,7 @@ from typing import Annotated
 import msgspec
 
 from hubfleet.context import PeerContext
-from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap
+from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, has_bit
 from hubfleet.runtime.tasks import Debouncer, Signal
 from hubfleet.transport.channel import Message
 
@@ -32,6 +32,8 @@ class PartitionMembership:
         self.dialled_members = 0
         """Bitmap of the members that the site's peers have dialled after a probe in this generation."""
         self.generation_changed = Signal()
+        self._routes: dict[int, int] = {}
+        """For each neighbour, the bitmap of the members that it was the first to report in their latest generation."""
         self._context = context
         self._timer = Debouncer(lambda: broadcast(self.build_gossip()))
 
@@ -51,9 +53,18 @@ class PartitionMembership:
             self.dialled_members |= dialled_members
             self._timer.schedule(GOSSIP_DELAY_SECONDS)
 
+    def find_next_hop(self, target: int) -> int | None:
+        return next((sender for sender, members in self._routes.items() if has_bit(members, target)), None)
+
+    def _add_routes(self, sender: int, members: int) -> None:
+        self._routes = {item: known & ~members for item, known in self._routes.items() if known & ~members}
+        self._routes[sender] = self._routes.get(sender, 0) | members
+
     def merge_gossip(self, sender: int, gossip: PartitionGossip) -> None:
         enrolled = self._context.roster.bitmap
         members = decode_bitmap(gossip.members) & enrolled
+        if gossip.generation >= self.generation:
+            self._add_routes(sender, members & ~(self.members if gossip.generation == self.generation else 0))
         if gossip.generation > self.generation:
             self.start_generation(gossip.generation, members)
         elif gossip.generation < self.generation:

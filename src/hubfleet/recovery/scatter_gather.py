@@ -1,6 +1,9 @@
 """Asks the members for a report, for the commands that treat a member without one as absent."""
 
+import math
 from collections.abc import Awaitable, Callable, Collection
+from functools import partial
+from itertools import filterfalse
 from typing import TypeVar
 
 from hubfleet.context import PeerContext
@@ -8,6 +11,7 @@ from hubfleet.errors import ConflictError
 from hubfleet.runtime.tasks import collect_responses, get_time
 from hubfleet.runtime.text import format_list
 from hubfleet.transport.admission import DENIAL_SECONDS
+from hubfleet.transport.black_holes import Probe
 
 MAX_CONCURRENT_REQUESTS = 256
 
@@ -21,16 +25,22 @@ async def poll_members(
     attempt_count: int,
     retry_delay: float = 0.0,
 ) -> tuple[dict[int, ReportT], set[int]]:
-    """Return the reports, and the members that sent none although they completed a handshake meanwhile."""
+    """Return the reports, and the members that sent none although they completed a handshake meanwhile.
+
+    An outbound-only member cannot be dialled, so its answer to a Probe counts as a handshake.
+    """
     start_time = get_time()
     reports = await collect_responses(
         peer_ids, fetch_report, MAX_CONCURRENT_REQUESTS, attempt_count, retry_delay
     )
     handshake_times = context.messenger.admission.handshake_times
+    silent = [peer_id for peer_id in peer_ids if peer_id not in reports]
+    send_probe = partial(context.messenger.call, request=Probe(b""), response_type=bytes)
+    probed = await collect_responses(
+        filterfalse(context.is_dialable, silent), send_probe, MAX_CONCURRENT_REQUESTS
+    )
     running = [
-        peer_id
-        for peer_id in peer_ids
-        if peer_id not in reports and peer_id in handshake_times and handshake_times[peer_id] >= start_time
+        item for item in silent if item in probed or handshake_times.get(item, -math.inf) >= start_time
     ]
     # A member may have started after the last attempt.
     reports |= await collect_responses(running, fetch_report, MAX_CONCURRENT_REQUESTS)

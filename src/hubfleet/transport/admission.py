@@ -98,6 +98,13 @@ class MemberDirectory(Protocol):
 
     def is_in_site(self, peer_id: int) -> bool: ...
 
+    def is_dialable(self, peer_id: int) -> bool: ...
+
+    def get_site(self, peer_id: int) -> str | None: ...
+
+    @property
+    def is_outbound_only(self) -> bool: ...
+
 
 class Admission:
     def __init__(self, tasks: TaskOwner, directory: MemberDirectory) -> None:

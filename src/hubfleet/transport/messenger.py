@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Iterable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, TypeAlias, TypeVar
@@ -41,6 +42,8 @@ logger = logging.getLogger(__name__)
 MessageT = TypeVar("MessageT", bound=Message)
 Reply: TypeAlias = tuple[Any, Buffer]
 """A response and its payload."""
+_HopReply: TypeAlias = tuple[ForwardReply | int, Buffer]
+"""The int is the id of the peer that could not pass the request on."""
 
 CONGESTED_REPLY_COUNT = 3
 CONGESTION_SECONDS = 1.0
@@ -87,6 +90,8 @@ class Messenger:
         self.is_started = False
         self.request_timeout = request_timeout
         self.find_next_hop: Callable[[int], int | None] = lambda target: None
+        self.list_rendezvous_peers: Callable[[str], list[int]] = lambda site: []
+        """Returns the peers to which an outbound-only site keeps connections."""
         self.on_dial_ended: Callable[[int, float], None] = lambda peer_id, seconds: None
         """Receives the duration of each open_channel call that succeeds or times out."""
         self.may_redial: Callable[[int], bool] = lambda peer_id: True
@@ -99,7 +104,7 @@ class Messenger:
         self._tasks = tasks
         self._listen_lock = asyncio.Lock()
         self._has_listener = False
-        self._get_address = directory.get_address
+        self._directory = directory
         self._channels: dict[Connection, Channel] = {}
         self._pool: dict[int, Channel] = {}
         self._dials: dict[int, tuple[asyncio.Task[Channel | None], float]] = {}
@@ -165,6 +170,11 @@ class Messenger:
                         channel.send_keepalive()
                 elif now - max(channel.received_time, channel.progress_time) > idle_timeout:
                     channel.close()
+                elif self._is_through_nat(channel) and now - channel.sent_time > self.request_timeout:
+                    channel.send_keepalive()  # The other end sends none, so the idle timeout still applies here.
+
+    def _is_through_nat(self, channel: Channel) -> bool:
+        return self._directory.is_outbound_only and not self._directory.is_in_site(channel.peer_id)
 
     # Receiving
 
@@ -222,7 +232,9 @@ class Messenger:
             is_usable = not isinstance(message, (Probe, GetLossCount)) and self.black_holes.is_trusted(
                 channel
             )
-            if is_usable and not channel.is_link and not self._find_pooled(channel.peer_id):
+            # No dial can replace the pooled connection of an outbound-only peer that has lost power.
+            is_pooled = self._directory.is_dialable(channel.peer_id) and self._find_pooled(channel.peer_id)
+            if is_usable and not channel.is_link and not is_pooled:
                 self._pool[channel.peer_id] = channel
             if service.is_busy(channel.peer_id) or not self.admission.admit_message(channel):
                 channel.send_frame(encode_header(Kind.REFUSAL, envelope.request_id, BUSY_REASON))
@@ -285,10 +297,16 @@ class Messenger:
         """Dial peer_id and close the connection. Raises OSError. The caller applies a timeout."""
         (await self._open_unverified(peer_id, has_small_packets=False)).close()
 
+    def _get_address(self, peer_id: int) -> str:
+        """Raises ConnectionError."""
+        if (address := self._directory.get_address(peer_id)) is None:
+            raise ConnectionError(f"peer {peer_id} is not enrolled")
+        if not self._directory.is_dialable(peer_id):
+            raise ConnectionError(f"peer {peer_id} is in an outbound-only site")
+        return address
+
     async def _open_unverified(self, peer_id: int, has_small_packets: bool) -> Channel:
         address = self._get_address(peer_id)
-        if address is None:
-            raise ConnectionError(f"peer {peer_id} is not enrolled")
         try:
             channel = self.get_channel(await self._network.connect(peer_id, address, has_small_packets))
         except WrongPeerError as error:
@@ -300,11 +318,9 @@ class Messenger:
 
     async def is_listening(self, peer_id: int, timeout: float) -> bool:
         """Return whether something listens at the address of peer_id. This costs neither end a handshake."""
-        if (address := self._get_address(peer_id)) is None:
-            return False
         try:
             async with asyncio.timeout(timeout):
-                await self._network.probe_port(peer_id, address)
+                await self._network.probe_port(peer_id, self._get_address(peer_id))
         except OSError:
             return False
         return True
@@ -351,18 +367,22 @@ class Messenger:
     ) -> tuple[ResponseT, Buffer]:
         """Send an idempotent request to any peer, this one included. Raises OSError.
 
-        With may_forward, the request goes through other peers while peer_id cannot be dialled.
+        With may_forward, the request goes through other peers while peer_id cannot be dialled. One to an
+        outbound-only site always may. RefusedError comes from peer_id, and not from a peer on the way.
         """
         if peer_id == self._peer_id:
             reply: Reply = await self._services[type(request).__name__].handler(peer_id, request, payload)
             return reply
-        if not may_forward or await self._is_reachable(peer_id) or self._find_fallback_link(peer_id):
+        if not self._directory.is_dialable(peer_id):
+            with suppress(ConnectionError, TimeoutError):
+                return await self._call_directly(peer_id, request, response_type, payload, extra_timeout)
+        elif not may_forward or await self._is_reachable(peer_id) or self._find_fallback_link(peer_id):
             return await self._call_directly(peer_id, request, response_type, payload, extra_timeout)
-        if self._get_address(peer_id) is None:
+        if self._directory.get_address(peer_id) is None:
             raise ConnectionError(f"peer {peer_id} is not enrolled")
         forward = self._signer.sign_request(peer_id, request, payload)
         forward = msgspec.structs.replace(forward, extra_timeout=extra_timeout)
-        forward_reply, payload = await self._call_next_hop(self._peer_id, forward, payload)
+        forward_reply, payload = await self._send_forward(forward, payload, may_forward)
         self._signer.verify_reply(forward, forward_reply, payload)
         return decode_response(forward_reply.response, response_type), payload
 
@@ -385,7 +405,7 @@ class Messenger:
                 if request.has_bulk_response or len(payload) or not channel.pending_bulk_count:
                     self._unreachable.add(peer_id)
                     raise
-        if not (channel := self._find_pooled(peer_id)):
+        if not (channel := self._find_pooled(peer_id)) and self._directory.is_dialable(peer_id):
             dial, _ = self._start_dial(peer_id)
             channel = self._find_fallback_link(peer_id) or await asyncio.shield(dial)
         if (channel := channel or self._find_fallback_link(peer_id)) is None:
@@ -400,7 +420,8 @@ class Messenger:
 
     def _find_fallback_link(self, peer_id: int) -> Channel | None:
         """Return a link to a peer that cannot be dialled. Otherwise links carry no payloads, which delay heartbeats."""
-        for channel in self._channels.values() if peer_id in self._failed_dials else ():
+        is_undialable = peer_id in self._failed_dials or not self._directory.is_dialable(peer_id)
+        for channel in self._channels.values() if is_undialable else ():
             is_usable = channel.is_open and not channel.has_timed_out and self.black_holes.is_trusted(channel)
             if channel.peer_id == peer_id and channel.is_link and is_usable:
                 return channel
@@ -438,23 +459,66 @@ class Messenger:
                 await asyncio.wait([dial], timeout=remaining)
         return self._find_pooled(peer_id) is not None
 
-    async def _call_next_hop(
-        self, sender: int, forward: Forward, payload: Buffer
+    # Forwarding
+
+    async def _send_forward(
+        self, forward: Forward, payload: Buffer, may_forward: bool
     ) -> tuple[ForwardReply, Buffer]:
+        """Try the rendezvous peers of an outbound-only target, and then the overlay's route. Raises OSError."""
+        site = self._directory.get_site(forward.target)
+        hops = (
+            []
+            if site is None or self._directory.is_dialable(forward.target)
+            else self.list_rendezvous_peers(site)
+        )
+        short_forward, has_reached_site = msgspec.structs.replace(forward, hops_left=1), False
+        for hop in sorted(hops, key=lambda item: (item != self._peer_id, item in self._unreachable)):
+            if hop == self._peer_id:
+                reply, data = await self._pass_on(hop, short_forward, payload)
+            elif await self._is_reachable(hop):
+                reply, data = await self._call_hop(hop, short_forward, payload)
+            else:
+                continue
+            if isinstance(reply, ForwardReply):
+                return reply, data
+            if has_reached_site := self._directory.get_site(reply) == site:
+                break
+        if may_forward or not has_reached_site:
+            reply, data = await self._pass_on(self._peer_id, forward, payload)
+            if isinstance(reply, ForwardReply):
+                return reply, data
+        raise ConnectionError(f"no route to peer {forward.target}")
+
+    async def _pass_on(self, sender: int, forward: Forward, payload: Buffer) -> _HopReply:
         """A route back to sender is refused, or a request to a dead peer would use all its hops on one link."""
-        next_hop = self.find_next_hop(forward.target)
+        if forward.hops_left == 1 and not self._directory.is_dialable(forward.target):
+            next_hop = self._find_connected_peer(self._directory.get_site(forward.target))
+        else:
+            next_hop = self.find_next_hop(forward.target)
         if next_hop is None or next_hop == sender or forward.hops_left <= 0:
-            raise ConnectionError(f"no route to peer {forward.target}")
-        forward = msgspec.structs.replace(forward, hops_left=forward.hops_left - 1)
-        return await self._call_directly(next_hop, forward, ForwardReply, payload, forward.extra_timeout)
+            return self._peer_id, b""
+        return await self._call_hop(
+            next_hop, msgspec.structs.replace(forward, hops_left=forward.hops_left - 1), payload
+        )
+
+    def _find_connected_peer(self, site: str | None) -> int | None:
+        """Return the peer of site from which a pooled connection has received last."""
+        pooled = (self._find_pooled(item) for item in self._pool if self._directory.get_site(item) == site)
+        latest = max(filter(None, pooled), key=lambda channel: channel.received_time, default=None)
+        return latest.peer_id if latest else None
+
+    async def _call_hop(self, hop: int, forward: Forward, payload: Buffer) -> _HopReply:
+        try:
+            return await self._call_directly(hop, forward, ForwardReply | int, payload, forward.extra_timeout)  # type: ignore[arg-type]
+        except (ConnectionError, TimeoutError):
+            return self._peer_id, b""
 
     async def _serve_forward(self, sender: int, forward: Forward, payload: Buffer) -> Reply:
-        if forward.target != self._peer_id:
-            if not (await self._is_reachable(forward.target) or self._find_fallback_link(forward.target)):
-                return await self._call_next_hop(sender, forward, payload)
-            return await self._call_directly(
-                forward.target, forward, ForwardReply, payload, forward.extra_timeout
-            )
+        if (target := forward.target) != self._peer_id:
+            is_last_hop = forward.hops_left <= 0
+            if is_last_hop or await self._is_reachable(target) or self._find_fallback_link(target):
+                return await self._call_hop(target, forward, payload)
+            return await self._pass_on(sender, forward, payload)
         origin = self._signer.verify_request(forward, payload)
         try:
             service = self._services[forward.type_name]

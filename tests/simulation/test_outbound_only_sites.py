@@ -1,0 +1,191 @@
+"""Sites behind NAT that the roster declares: nobody dials them, and every request still reaches them."""
+
+import hashlib
+from contextlib import contextmanager
+
+import msgspec
+import pytest
+
+from hubfleet.dissemination.adverts import Advert, GetAdvert
+from hubfleet.ledger.roster import Settings
+from hubfleet.recovery.scatter_gather import poll_members
+from hubfleet.transport.channel import Envelope
+from simulator import FleetConfig, Simulation, Site
+from tests.simulation.fleets import assert_round_includes_every_peer
+from tests.simulation.test_membership import commit_change
+from tests.simulation.test_recovery import recover_fleet
+
+
+@contextmanager
+def run_fleet(dialable_sizes, nat_sizes, round_period=20.0, rate_mbit=None, is_started=True, **options):
+    sites = [Site(size, 1000.0, 1000.0) for size in dialable_sizes]
+    sites += [Site(size, rate_mbit, rate_mbit, is_outbound_only=True) for size in nat_sizes]
+    config = FleetConfig(
+        tuple(sites),
+        Settings(round_period=round_period, collect_timeout=15.0, hub_count=3),
+        irregular_update_probability=0.0,
+        coordinates_per_peer=8,
+        nat_idle_timeout=8.0,
+        **options,
+    )
+    with Simulation(config) as simulation:
+        if is_started:
+            simulation.start_all()
+            simulation.wait_for_round(2, simulation.hosts)
+        yield simulation
+        assert simulation.network.nat_dial_count == 0
+
+
+def list_site_hosts(simulation, site):
+    return [host for host in simulation.hosts if host.site == site]
+
+
+def measure_request(simulation, source, target):
+    start_time = simulation.now
+    simulation.call_peer(
+        source, lambda peer: peer.components.context.messenger.call(target.id, GetAdvert(), Advert)
+    )
+    return simulation.now - start_time
+
+
+def record_forwards(simulation):
+    """Return a list that receives the source and the destination of each later Forward."""
+    hops = []
+
+    def record_frame(source_id, destination_id, header, payload):
+        if msgspec.msgpack.decode(header, type=Envelope).type_name == "Forward":
+            hops.append((simulation.all_hosts[source_id], simulation.all_hosts[destination_id]))
+
+    simulation.network.taps.append(record_frame)
+    return hops
+
+
+@pytest.mark.parametrize("dialable_sizes", [(1,), (2, 1)])
+def test_rounds_include_every_peer_and_have_only_dialable_hubs(dialable_sizes):
+    with run_fleet(dialable_sizes, (3, 1, 1, 2)) as simulation:
+        assert_round_includes_every_peer(simulation, 6)
+        hubs = {hub for view in simulation.history.views.values() for hub in view.hubs}
+        assert hubs <= {host.name for host in simulation.hosts[: sum(dialable_sizes)]}
+        simulation.finish()
+
+
+def test_request_after_an_idle_period_needs_no_timeout_and_at_most_three_hops():
+    with run_fleet((1, 1, 1, 1), (8, 1, 2), round_period=300.0) as simulation:
+        hops = record_forwards(simulation)
+        for idle_seconds in (60.0, 12.0):  # After the second, pooled connections are older than a NAT entry.
+            simulation.run_for(idle_seconds)
+            for source in (simulation.hosts[0], simulation.hosts[-1]):
+                for target in simulation.hosts[4:13]:
+                    hops.clear()
+                    assert measure_request(simulation, source, target) < 1.0
+                    assert len(hops) <= 3
+
+
+@pytest.mark.parametrize("stop_name", ["kill", "lose_power", "pause"])
+def test_download_continues_when_the_forwarding_peer_fails(stop_name):
+    options = {"rate_mbit": 8.0, "scaled_model_bytes": 4e6, "chunk_count": 8, "round_period": 60.0}
+    with run_fleet((1, 1), [1] * 10, **options) as simulation:
+
+        def find_round():
+            """Return an archived round that only sites behind NAT hold."""
+            for number in range(1, simulation.history.latest_round - 1):
+                replicas = simulation.list_round_replicas(number)
+                if len(replicas) == 5 and set(replicas).isdisjoint(simulation.hosts[:2]):
+                    return number
+            return None
+
+        simulation.run_until(find_round, 1800, "a round without a dialable replica")
+        number = find_round()
+        simulation.wait_for_round(simulation.history.latest_round + 1)
+        simulation.run_for(30.0)
+        reader = simulation.list_other_hosts(simulation.list_round_replicas(number))[-1]
+        hops, start_time = record_forwards(simulation), simulation.now
+        download = reader.loop.create_task(reader.peer.get_model(number))
+        simulation.run_for(3.0)
+        forwarder = [destination for source, destination in hops if source is reader][-1]
+        assert not download.done()
+
+        getattr(forwarder, stop_name)()
+
+        simulation.run_until(download.done, 30, "the download")
+        assert hashlib.sha256(download.result()).hexdigest() == simulation.history.views[number].model_hash
+        assert simulation.now - start_time < 30
+
+
+def test_site_is_reached_after_its_connected_gateways_have_failed():
+    with run_fleet((1, 1, 1), (5, 2), round_period=300.0) as simulation:
+        *gateways, _, _, target = list_site_hosts(simulation, "s3")
+        simulation.run_for(60.0)
+        for host in gateways:
+            host.lose_power()
+        simulation.run_for(15.0)
+        assert measure_request(simulation, simulation.hosts[-1], target) < 30.0
+
+
+def test_request_to_a_stopped_peer_is_not_reported_as_its_refusal():
+    with run_fleet((1, 1, 1), (3, 2), round_period=300.0) as simulation:
+        (target := list_site_hosts(simulation, "s3")[-1]).kill()
+        with pytest.raises(ConnectionError, match="no route"):
+            measure_request(simulation, simulation.hosts[-1], target)
+
+
+def test_outbound_only_majority_commits_without_any_dialable_peer():
+    with run_fleet((1, 1), (5,)) as simulation:
+        for host in simulation.hosts[:2]:
+            host.lose_power()
+        simulation.wait_for_round(simulation.history.latest_round + 2)
+        simulation.finish()
+
+
+def test_recovery_reaches_survivors_whose_rendezvous_peers_are_all_lost():
+    with run_fleet([2] * 8, (2, 1, 2)) as simulation:
+        via, nat_hosts = simulation.hosts[-1], simulation.hosts[16:]
+        rendezvous_peers = via.peer.components.context.messenger.list_rendezvous_peers("s8")
+        dialable = next(host for host in simulation.hosts if host.id not in rendezvous_peers)
+        simulation.monitor.checkers.clear()
+        for host in simulation.list_other_hosts([dialable, *nat_hosts]):
+            host.lose_power()
+        simulation.run_for(60.0)
+
+        recover_fleet(simulation, via)
+
+        simulation.run_until(lambda: len(simulation.hosts) == 6, 60, "the new roster")
+        assert simulation.hosts == [dialable, *nat_hosts]
+        simulation.wait_for_round(simulation.history.latest_round + 2, simulation.hosts)
+
+
+def test_start_command_counts_peers_whose_rendezvous_peers_are_absent():
+    with run_fleet([1] * 4, (2, 2, 1), is_started=False) as simulation:
+        (via := simulation.hosts[-1]).start()
+        simulation.run_for(1.0)
+        absent = via.peer.components.context.messenger.list_rendezvous_peers("s4")
+        for host in simulation.hosts:
+            if host.id not in absent:
+                host.start()
+        simulation.run_for(30.0)
+        simulation.bootstrap_fleet(via)
+        simulation.wait_for_round(2)
+
+
+def test_running_peer_without_a_report_does_not_count_as_absent():
+    with run_fleet((1, 1, 1), (2, 1, 1)) as simulation:
+        *_, stopped, running, via = simulation.hosts
+        stopped.kill()
+
+        async def refuse_report(peer_id):
+            raise OSError("the disk hangs")
+
+        result = simulation.call_peer(
+            via,
+            lambda peer: poll_members(peer.components.context, [stopped.id, running.id], refuse_report, 1),
+        )
+        assert result == ({}, {running.id})
+
+
+def test_site_stops_and_resumes_being_a_hub_with_a_roster_change():
+    with run_fleet((1, 1, 1), (2,)) as simulation:
+        for sites, is_hub in ((("s0", "s3"), False), (("s3",), True)):
+            number = commit_change(simulation, simulation.hosts[-1], outbound_only_sites=sites)
+            assert_round_includes_every_peer(simulation, number + 3)
+            assert ("p0" in simulation.history.views[number + 3].hubs) == is_hub
+        simulation.finish()
