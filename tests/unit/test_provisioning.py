@@ -148,6 +148,16 @@ def test_lock_is_exclusive_until_released(peers):
         pass
 
 
+def test_copy_of_a_peer_directory_with_the_same_data_volume_is_locked(peers, tmp_path):
+    (tmp_path / "copy").mkdir()
+    copy = PeerDirectory(tmp_path / "copy")
+    with peers[0].lock():
+        with copy.lock():
+            copy.data_path.symlink_to(peers[0].data_path)
+        with pytest.raises(ConfigurationError, match="data is already in use"), copy.lock():
+            pass
+
+
 def test_invalid_peer_directory_names_the_file(peers, tmp_path):
     with pytest.raises(ConfigurationError, match=r"peer\.toml does not exist"):
         _ = PeerDirectory(tmp_path).config

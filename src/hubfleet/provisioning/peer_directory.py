@@ -105,19 +105,21 @@ class PeerDirectory:
 
     @contextlib.contextmanager
     def lock(self) -> Iterator[None]:
-        """Exclude other processes. The lock is on the directory itself, so a crash leaves no stale file."""
-        with _translate_errors(self.path):
-            descriptor = os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)
-        try:
-            try:
-                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            except BlockingIOError:
-                raise ConfigurationError(
-                    f"the peer directory {self.path} is already in use by another process"
-                ) from None
+        """Exclude other processes. The locks are on the directories themselves, so a crash leaves no stale file.
+
+        Two containers can have copies of the directory, and one volume for data_path.
+        """
+        with contextlib.ExitStack() as stack:
+            # The peer also runs without a usable data_path, and reports its error.
+            has_data = os.access(f"{self.data_path}/", os.R_OK)
+            for path in (self.path, self.data_path) if has_data else (self.path,):
+                with _translate_errors(path):
+                    stack.callback(os.close, descriptor := os.open(path, os.O_RDONLY | os.O_DIRECTORY))
+                try:
+                    fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                except BlockingIOError:
+                    raise ConfigurationError(f"the peer directory {path} is already in use by another process") from None
             yield
-        finally:
-            os.close(descriptor)
 
 
 def check_token(token: str, source: str) -> None:

@@ -31,9 +31,10 @@ export function describeOutages(site) {
     .map(([time, names]) => `${formatList(names)} down since ${formatTime(time)}`);
 }
 
+/** Only in the columns with Math.abs is a value below the median unusual. */
 function listColumns(sites, metric) {
   return [
-    ["Included", (site) => site.included_share, formatShare],
+    ["Included", (site) => site.included_share, formatShare, Math.abs],
     ["Late", (site) => site.late_share, formatShare],
     ["Rejected", (site) => site.rejected_share, formatShare],
     ["Arrival", (site) => site.median_arrival_seconds, formatArrival],
@@ -41,27 +42,30 @@ function listColumns(sites, metric) {
     ["Last", (site) => site.last_count, formatInteger],
     ["WAN sent", (site) => site.wan_sent_bytes, formatBytes],
     ["WAN received", (site) => site.wan_received_bytes, formatBytes],
-    ...(metric ? [[metric, (site) => site.metrics[metric], formatNumber]] : []),
-  ].map(([title, getValue, format]) => {
+    ...(metric ? [[metric, (site) => site.metrics[metric], formatNumber, Math.abs]] : []),
+  ].map(([title, getValue, format, measure = Number]) => {
     const values = sites.map(getValue).filter(Number.isFinite).sort((first, second) => first - second);
     const median = (values[(values.length - 1) >> 1] + values[values.length >> 1]) / 2;
-    const getDistance = (site) => (Number.isFinite(getValue(site)) ? Math.abs(getValue(site) - median) : -1);
+    const getDistance = (site) => (Number.isFinite(getValue(site)) ? measure(getValue(site) - median) : -Number.MAX_VALUE);
     const formatValue = (value) => (Number.isFinite(value) ? format(value) : "–");
     const maxDistance = Math.max(...sites.map(getDistance));
-    const createCell = (site) => (maxDistance > 0 && getDistance(site) === maxDistance
+    const markedSites = new Set(sites.filter((site) => maxDistance > 0 && getDistance(site) === maxDistance));
+    const createCell = (site) => (markedSites.has(site)
       ? createElement("mark", {}, formatValue(getValue(site)))
       : formatValue(getValue(site)));
-    return { title, median: formatValue(median), maxDistance, getDistance, createCell };
+    return { title, median: formatValue(median), markedSites, getDistance, createCell };
   });
 }
 
 export function renderStatistics(allSites, metric) {
   const sites = filterSites(allSites);
   getElement("statistics-note").textContent =
-    "Last 20 rounds. The values farthest from the median are marked. Select a column to sort by that distance.";
+    "Last 20 rounds. Each column's most unusual value is marked. Select a column to sort by it.";
   renderChildren("statistics", [sites, metric, sortIndex], () => {
     const columns = listColumns(allSites, metric);
-    const countMarks = (site) => columns.filter((item) => item.maxDistance > 0 && item.getDistance(site) === item.maxDistance).length;
+    // A mark that many sites share counts less.
+    const countMarks = (site) =>
+      columns.reduce((sum, { markedSites }) => sum + (markedSites.has(site) ? 1 / markedSites.size : 0), 0);
     const getKey = columns[sortIndex]?.getDistance ?? countMarks;
     const headers = columns.map(({ title }, index) => createElement("th", index === sortIndex ? { "aria-sort": "other" } : {},
       createElement("button", { value: index }, title)));
