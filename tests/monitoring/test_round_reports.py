@@ -1,5 +1,6 @@
 """The times of rounds, the statistics of sites and the outages of peers, on simulated fleets with real faults."""
 
+import asyncio
 import math
 from collections import Counter
 
@@ -15,6 +16,7 @@ from hubfleet.ledger.record import Batch, EncodedRecord, Update
 from hubfleet.ledger.roster import Member, Roster, Settings
 from hubfleet.transport.channel import Channel
 from tests.monitoring.test_diagnosis import run_fleet
+from tests.simulation.test_membership import commit_change
 
 
 def fetch_times(fleet, host, round_number):
@@ -63,6 +65,37 @@ def test_round_names_the_site_of_a_lost_coordinator():
         times = fetch_times(fleet, others[0], round_number)
 
         assert times.failed_sites == [lost.site] and times.phase_seconds["failover"] > 1
+
+
+def test_round_names_the_site_of_a_hub_whose_uplink_delays_the_dissemination():
+    with run_fleet(2, 2, 2, 2, round_period=30.0) as fleet:
+        simulation = fleet.simulation
+        simulation.run_for(15.0)
+        coordinator = next(host for host in fleet.hosts if host.peer.driver.coordinator)
+        state, round_number = coordinator.peer.driver.coordinator.round, coordinator.ledger.round + 1
+        hub = next(fleet.hosts[item] for item in state.assignment.hubs if item != coordinator.id)
+        serve_chunks = hub.peer.components.context.messenger._services["ReadModel"]
+        handler = serve_chunks.handler
+
+        async def serve_slowly(*arguments):
+            await asyncio.sleep(5.0)
+            return await handler(*arguments)
+
+        serve_chunks.handler = serve_slowly
+        simulation.wait_for_round(round_number, fleet.hosts)
+
+        times = fetch_times(fleet, coordinator, round_number)
+
+        assert (times.slowest_phase, times.waited_for) == ("disseminate", [hub.site])
+
+
+def test_paused_fleet_is_healthy_and_waits_for_no_site():
+    with run_fleet(3, 2, 2) as fleet:
+        simulation, observer = fleet.simulation, fleet.hosts[0]
+        commit_change(simulation, observer, is_paused=True)
+        simulation.run_for(700.0)
+        assert fleet.fetch_health(observer).level == "healthy"
+        assert [site.last_count for site in fetch_sites(fleet, observer, 5).values()] == [0, 0, 0]
 
 
 def test_period_is_not_the_slowest_phase_and_the_latest_round_has_every_phase():

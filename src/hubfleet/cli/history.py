@@ -102,8 +102,7 @@ def list_rounds(
     """List committed rounds with their times, hubs and metrics. Evaluation metrics describe the parent's model."""
     client = ProbingClient.from_peer_directory(peer_directory)
     missing_rounds: list[int] = []
-    views = (_follow_rounds if follows else _fetch_rounds)(client, first_round, last_round, missing_rounds)
-    rounds = ((view, _fetch_times(client, view.round, follows)) for view in views)
+    rounds = (_follow_rounds if follows else _fetch_rounds)(client, first_round, last_round, missing_rounds)
     rows = itertools.chain([tuple(ROUND_COLUMNS)], itertools.starmap(_format_round, rounds))
     if as_json:
         for view, times in rounds:
@@ -117,18 +116,9 @@ def list_rounds(
     _check_listing_complete(missing_rounds)
 
 
-def _fetch_times(client: ProbingClient, round_number: int, follows: bool) -> RoundTimes:
-    """With follows, wait for a peer that has restarted since it sent the round."""
-    while follows:
-        with suppress(ApiConnectionError, NotFoundError):
-            return client.get_round_times(round_number)
-        time.sleep(FOLLOW_RETRY_SECONDS)
-    return client.get_round_times(round_number)
-
-
 def _follow_rounds(
-    client: Client, first_round: int | None, last_round: int | None, missing_rounds: list[int]
-) -> Iterator[RoundView]:
+    client: ProbingClient, first_round: int | None, last_round: int | None, missing_rounds: list[int]
+) -> Iterator[tuple[RoundView, RoundTimes]]:
     """Like _fetch_rounds, and also wait for each later round, across restarts of the peer."""
     if first_round is None:
         first_round = max(0, (client.get_status().round or 0) - DEFAULT_ROUND_COUNT + 1)
@@ -136,7 +126,7 @@ def _follow_rounds(
         status = client.wait_for_round(first_round)
         first_round = max(first_round, status.oldest_round)
         try:
-            yield client.get_round(first_round)
+            yield client.get_round(first_round), client.get_round_times(first_round)
         except (ApiConnectionError, NotFoundError):
             time.sleep(FOLLOW_RETRY_SECONDS)
             continue
@@ -293,8 +283,8 @@ def _get_latest_round(client: Client) -> int:
 
 
 def _fetch_rounds(
-    client: Client, first_round: int | None, last_round: int | None, missing_rounds: list[int]
-) -> Iterator[RoundView]:
+    client: ProbingClient, first_round: int | None, last_round: int | None, missing_rounds: list[int]
+) -> Iterator[tuple[RoundView, RoundTimes]]:
     """Yield the rounds whose record the peer can obtain, and append the others to missing_rounds."""
     latest_round, oldest_round = _get_latest_round(client), client.get_status().oldest_round
     last_round = latest_round if last_round is None else min(last_round, latest_round)
@@ -307,7 +297,7 @@ def _fetch_rounds(
         raise ConfigurationError(f"--first-round {first_round} is after the last round, {last_round}")
     for round_number in range(first_round, last_round + 1):
         try:
-            yield client.get_round(round_number)
+            yield client.get_round(round_number), client.get_round_times(round_number)
         except ApiConnectionError:
             raise
         except UnavailableError as error:
@@ -331,7 +321,7 @@ def _fetch_updates(
     }
     rejected_ids = set()
     if state != UpdateState.DEFERRED:
-        for view in _fetch_rounds(client, first_round, last_round, missing_rounds):
+        for view, _ in _fetch_rounds(client, first_round, last_round, missing_rounds):
             for update in view.updates:
                 deferred_ids.pop(update.update_id, None)
                 yield update.update_id, UpdateOutcome(UpdateState.COMMITTED, view.round), update

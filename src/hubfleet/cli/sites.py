@@ -38,7 +38,7 @@ def list_sites(
             print_json(site)
         return
     columns: list[list[object]] = [
-        ["SITE", *(site.name for site in sites), "(median)", "(farthest)"],
+        ["SITE", *(site.name for site in sites), "(median)", "(unusual)"],
         ["STATE", *(site.state for site in sites), "", ""],
         ["HEARD", *(f"{site.heard_peer_count}/{site.peer_count}" for site in sites), "", ""],
     ]
@@ -53,9 +53,12 @@ def list_sites(
 def _build_column(
     title: str, sites: list[SiteView], values: list[float | None], unit: float, template: str
 ) -> list[object]:
-    """The last two cells are the median, and the site that is farthest from it."""
+    """The last two cells are the median, and the site that is farthest above it, or for some columns from it."""
     known = {site.name: value for site, value in zip(sites, values, strict=True) if value is not None}
     median = statistics.median(known.values()) if known else None
-    farthest = max(known, key=lambda name: abs(known[name] - (median or 0)), default="")
+    is_two_sided = title == "INCLUDED" or title not in _COLUMNS
+    unusual = max(
+        known, key=lambda name: abs(known[name] - (median or 0)) if is_two_sided else known[name], default=""
+    )
     cells = [None if value is None else template.format(value / unit) for value in (*values, median)]
-    return [title, *cells, None if known.get(farthest) == median else farthest]
+    return [title, *cells, None if known.get(unusual) == median else unusual]

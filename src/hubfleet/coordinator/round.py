@@ -437,6 +437,8 @@ class Round:
         if self.phase == Phase.DISSEMINATE:
             for hub, count in self._count_unexported_chunks(now).items():
                 self._shard_progress[hub].set_remaining_count(count, now)
+                if count:
+                    self.recorder.export_times[hub] = now
             if now - self._phase_time < self._settings.progress_window + estimated_seconds:
                 # An exported shard no longer needs its hub, unless it has reached only slow peers.
                 workers = make_bitmap(

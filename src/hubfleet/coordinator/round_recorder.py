@@ -17,6 +17,8 @@ from hubfleet.ledger.round_report import RoundPhase, RoundReport, SiteReport, Si
 
 MAX_METRIC_VALUE_COUNT = 2400
 """Of all sites together: 8 names for 300 sites. The shortest names are kept, and always one."""
+MIN_EXPORT_SHARE = 0.25
+"""Of the dissemination. A hub that needs this long for its first copy also delays the readers that still ask it."""
 
 
 class RoundRecorder:
@@ -27,6 +29,8 @@ class RoundRecorder:
         self.parent_accept_seconds: float | None = None
         self.last_peers: dict[RoundPhase, Iterable[int]] = {}
         """See RoundReport.last_sites."""
+        self.export_times: dict[int, float] = {}
+        """When each hub was last seen with a chunk that no other site had."""
         self._timing = timing
         self._transitions: list[tuple[RoundPhase, float]] = [("prepare", -math.inf)]
         self._submissions: dict[bytes, tuple[float, SiteMetrics]] = {}
@@ -57,6 +61,13 @@ class RoundRecorder:
         end_times = [time for _, time in self._transitions[1:]] + [now]
         for (phase, start_time), end_time in zip(self._transitions, end_times, strict=True):
             phase_seconds[phase] += max(0.0, end_time - max(start_time, open_time))
+        export_time = max(self.export_times.values(), default=-math.inf)
+        if now - export_time < (1 - MIN_EXPORT_SHARE) * phase_seconds.get("disseminate", 0.0):
+            self.last_peers["disseminate"] = [
+                item for item in self.export_times if self.export_times[item] == export_time
+            ]
+        if ledger.roster.is_paused:
+            self.last_peers.pop("collect", None)
         submitted_ids = set(inputs.submitted_ids)
         submissions = [item for key, item in self._submissions.items() if key in submitted_ids]
         metric_names = sorted(inputs.metrics, key=lambda name: (len(name), name))

@@ -118,7 +118,9 @@ class PeerDirectory:
                 try:
                     fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
                 except BlockingIOError:
-                    raise ConfigurationError(f"the peer directory {path} is already in use by another process") from None
+                    raise ConfigurationError(
+                        f"the peer directory {path} is already in use by another process"
+                    ) from None
             yield
 
 
