@@ -33,7 +33,9 @@ def plant_enomem_taken_for_damage(monkeypatch):
 
 def plant_unchecked_sums(monkeypatch):
     monkeypatch.setattr(ChecksumCalculator, "find_wrong_offsets", lambda *args: set())
-    monkeypatch.setattr(encoding, "compute_verified_sum", lambda layout, *args: layout.sum_weighted(*args))
+    monkeypatch.setattr(
+        encoding, "compute_verified_sum", lambda layout, *args: layout.sum_weighted(*args[:2])
+    )
 
 
 def plant_blame_of_the_next_peer(monkeypatch):

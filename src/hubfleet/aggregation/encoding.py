@@ -125,22 +125,22 @@ class VectorCodec:
     ) -> Buffer:
         """Return the sum of terms, which are values of chunks. Raises WrongSumError.
 
-        is_single says that the only term has the coefficient 1. A sum is computed twice, unless all of it has rounding
-        errors: a wrong value that checksum does not show is then of their size.
+        is_single says that the only term has the coefficient 1. A sum is computed twice, except for the tensors with
+        rounding errors: a wrong value that checksum does not show is of their size.
         """
-        offset = chunks.start * self.chunk_layout.chunk_size
         if is_single:
             total = next(iter(terms))[1]
-        elif checksum and self.chunk_codec.are_rounded(chunks, checksum.variances):
-            total = self.layout.sum_weighted(offset, terms)
         else:
-            total = self.sum_twice(offset, terms)
+            _, extents = self.chunk_codec.split_ranges(chunks, checksum.variances if checksum else b"")
+            total = self.sum_twice(chunks.start * self.chunk_layout.chunk_size, terms, extents)
         if checksum and not self.matches_checksum(chunks, total, checksum):
             raise WrongSumError("its sum does not match the updates' checksums")
         return total
 
-    def sum_twice(self, offset: int, terms: Iterable[tuple[Coefficient, Buffer]]) -> Buffer:
-        if (total := compute_verified_sum(self.layout, offset, terms)) is None:
+    def sum_twice(
+        self, offset: int, terms: Iterable[tuple[Coefficient, Buffer]], extents: Sequence[range] | None = None
+    ) -> Buffer:
+        if (total := compute_verified_sum(self.layout, offset, terms, extents)) is None:
             raise WrongSumError("two computations of its sum differ")
         return total
 

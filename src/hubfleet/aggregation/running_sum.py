@@ -43,9 +43,11 @@ class RunningSum(Generic[KeyT]):
         self._codec = codec
         self._index = index
         self._offset = index * codec.chunk_layout.chunk_size
-        self._rounded_ranges, self._exact_ranges = codec.chunk_codec.split_ranges(index)
+        rounded_ranges, self._exact_ranges = codec.chunk_codec.split_ranges(range(index, index + 1))
         self._total = np.zeros(codec.chunk_layout.sizes[index] // 4)
-        self._limits = dict.fromkeys(self._rounded_ranges, (0.0, math.inf))
+        self._limits = {
+            item: (0.0, math.inf) for item in rounded_ranges if item.start >= codec.layout.float64_size
+        }
         """A bound on the magnitudes in _total, and the smallest step. Invariant: their ratio <= MAX_TOTAL_STEPS."""
         self._lock = threading.Lock()
 

@@ -11,6 +11,7 @@ Decoding depends only on the tensors' boundaries and on chunk_size. It is exact,
 """
 
 import functools
+import itertools
 import struct
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -77,21 +78,21 @@ class ChunkCodec:
         first, last = np.searchsorted(self._starts, [start + 1, stop]).tolist()
         return slice(first - 1, last), [0, *(self._starts[first:last] - start).tolist(), stop - start]
 
-    def are_rounded(self, chunks: range, variances: bytes) -> bool:
-        """Return whether every tensor in chunks has a rounding error, by the variances of a Checksum."""
-        indices = self._rounded_indices[
-            self._list_pieces(chunks[0])[0].start : self._list_pieces(chunks[-1])[0].stop
-        ]
-        return bool(variances and indices.min() >= 0 and np.frombuffer(variances, "<f8")[indices].all())
+    def split_ranges(self, chunks: range, variances: bytes | None = None) -> tuple[list[range], list[range]]:
+        """Return the bytes of each piece that a Rounding applies to, and those of each run of other pieces.
 
-    def split_ranges(self, index: int) -> tuple[list[range], list[range]]:
-        """Return the bytes of each float32 piece that a Rounding applies to, and those of each run of other pieces."""
-        tensors, bounds = self._list_pieces(index)
-        are_rounded = (self._rounded_indices[tensors] >= 0) & (
-            self._starts[tensors] >= self.layout.float64_size
-        )
-        runs = list(_iterate_runs(are_rounded.tolist(), [index * self.chunk_size + item for item in bounds]))
-        return [range(*run[1:]) for run in runs if run[0]], [range(*run[1:]) for run in runs if not run[0]]
+        With the variances of a Checksum, a piece of a tensor without a rounding error is among the others.
+        """
+        edges = [chunks.start * self.chunk_size]
+        for index in chunks if variances != b"" else ():
+            tensors, bounds = self._list_pieces(index)
+            indices = self._rounded_indices[tensors]
+            for piece in np.flatnonzero(indices >= 0).tolist():
+                if variances is None or np.frombuffer(variances, "<f8")[indices[piece]]:
+                    edges += [index * self.chunk_size + item for item in bounds[piece : piece + 2]]
+        edges.append(min(chunks.stop * self.chunk_size, self.layout.vector_size))
+        ranges = list(itertools.starmap(range, itertools.pairwise(edges)))
+        return ranges[1::2], [item for item in ranges[::2] if item]
 
     def _get_values(self, index: int, data: Buffer, start: int, stop: int) -> Array:
         size = self.layout.get_value_size(index * self.chunk_size + start)

@@ -5,7 +5,8 @@ correct result. This module takes their constants, and none of their arithmetic.
 """
 
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
+from functools import partial
 
 import numpy as np
 
@@ -16,66 +17,76 @@ from hubfleet.runtime.buffers import Buffer
 
 
 class _ReferenceSum:
-    """Accumulates one section of a range of a vector."""
+    """Accumulates the bytes extent of a vector, which are in one section. Each data is a range of it from offset."""
 
-    def __init__(self, layout: Layout, offset: int, values: Array) -> None:
-        self._total = np.zeros(len(values))
-        self._is_statistic = np.zeros(len(values), bool)
-        for extent in layout.statistic_ranges:
-            start, stop = (max(0, bound - offset) // values.itemsize for bound in (extent.start, extent.stop))
+    def __init__(self, layout: Layout, offset: int, extent: range) -> None:
+        size = layout.get_value_size(extent.start)
+        self._get_values = partial(
+            np.frombuffer, dtype=f"<f{size}", count=len(extent) // size, offset=extent.start - offset
+        )
+        self._total = np.zeros(length := len(extent) // size)
+        self._is_statistic = np.zeros(length, bool)
+        for item in layout.statistic_ranges:
+            start, stop = (max(0, bound - extent.start) // size for bound in (item.start, item.stop))
             self._is_statistic[start:stop] = True
         self._has_statistics = bool(self._is_statistic.any())
-        self._is_float64 = values.itemsize == 8
+        self._is_float64 = size == 8
         self._coefficients: list[tuple[float, float]] = []
-        bound_count = len(values) * self._is_float64
+        bound_count = length * self._is_float64
         self._minimum, self._maximum = np.full(bound_count, np.inf), np.full(bound_count, -np.inf)
 
-    def _select(self, parameter_value: float, statistic_value: float) -> Array | float:
+    def _select(self, parameter_value: float, statistic_value: float, block: slice) -> Array | float:
         if self._has_statistics:
-            return np.where(self._is_statistic, statistic_value, parameter_value)
+            return np.where(self._is_statistic[block], statistic_value, parameter_value)
         return parameter_value
 
-    def add_term(self, pair: tuple[float, float], values: Array) -> None:
+    def add_term(self, pair: tuple[float, float], data: Buffer) -> None:
+        values = self._get_values(data)
         self._coefficients.append(pair)
-        self._total += np.multiply(values, self._select(*pair), dtype=np.float64)
+        for block in arithmetic.iterate_blocks(len(values)):
+            self._total[block] += values[block].astype(np.float64) * self._select(*pair, block)
         if self._is_float64:
             self._total.clip(-arithmetic.FLOAT64_MAX, arithmetic.FLOAT64_MAX, out=self._total)
             self._minimum, self._maximum = np.fmin(self._minimum, values), np.fmax(self._maximum, values)
 
-    def matches(self, result: Array) -> bool:
+    def matches(self, data: Buffer) -> bool:
         if self._is_float64:
-            distance = self._select(
-                *(abs(math.fsum(item) - 1) for item in zip(*self._coefficients, strict=True))
-            )
+            first, second = (abs(math.fsum(item) - 1) for item in zip(*self._coefficients, strict=True))
+            distance = self._select(first, second, slice(None))
             bounded = np.fmax(self._minimum, np.fmin(self._maximum, self._total))
             expected = np.where(distance <= arithmetic.MEAN_TOLERANCE, bounded, self._total)
         else:
             expected = self._total.astype(np.float32).clip(-arithmetic.FLOAT32_MAX, arithmetic.FLOAT32_MAX)
-        return np.array_equal(result, expected)
+        return np.array_equal(self._get_values(data), expected)
 
 
 def compute_verified_sum(
-    layout: Layout, offset: int, terms: Iterable[tuple[Coefficient, Buffer]]
+    layout: Layout,
+    offset: int,
+    terms: Iterable[tuple[Coefficient, Buffer]],
+    extents: Sequence[range] | None = None,
 ) -> Buffer | None:
-    """Return layout.sum_weighted(offset, terms), or None if any value of it is wrong. Each term is read once."""
-    references: dict[int, _ReferenceSum] = {}
+    """Return layout.sum_weighted(offset, terms), or None if a value of it is wrong. Each term is read once.
+
+    If extents is given, only those bytes of the vector are verified.
+    """
+    references: list[_ReferenceSum] = []
 
     def record_terms() -> Iterator[tuple[Coefficient, Buffer]]:
-        for coefficient, data in terms:
+        for index, (coefficient, data) in enumerate(terms):
+            if not index:
+                for item in [range(offset, offset + len(data))] if extents is None else extents:
+                    size = max(0, layout.float64_size - item.start)
+                    references.extend(
+                        _ReferenceSum(layout, offset, part) for part in (item[:size], item[size:]) if part
+                    )
             pair = coefficient if isinstance(coefficient, tuple) else (coefficient, coefficient)
-            for index, values in enumerate(layout.split_range(offset, data)):
-                if len(values):
-                    if index not in references:
-                        start = max(offset, layout.float64_size) if index else offset
-                        references[index] = _ReferenceSum(layout, start, values)
-                    with np.errstate(over="ignore"):
-                        references[index].add_term(pair, values)
+            for reference in references:
+                reference.add_term(pair, data)
             yield coefficient, data
 
     recorded_terms = record_terms()
-    total = layout.sum_weighted(offset, recorded_terms)
-    if next(recorded_terms, None) is not None:
-        return None
-    sections = layout.split_range(offset, total)
     with np.errstate(over="ignore"):
-        return total if all(item.matches(sections[index]) for index, item in references.items()) else None
+        total = layout.sum_weighted(offset, recorded_terms)
+        is_correct = next(recorded_terms, None) is None and all(item.matches(total) for item in references)
+    return total if is_correct else None

@@ -48,7 +48,7 @@ def assert_equals_sum_in_order(codec, total, chunks, terms):
     expected = codec.layout.sum_weighted(
         0, [(pair, codec.chunk_codec.decode(0, chunks[key])) for pair, key in terms]
     )
-    for item in codec.chunk_codec.split_ranges(0)[1]:
+    for item in codec.chunk_codec.split_ranges(range(1))[1]:
         assert total[item.start : item.stop] == expected[item.start : item.stop]
     actual_values, expected_values = (codec.layout.split_range(0, item)[1] for item in (total, expected))
     np.testing.assert_allclose(actual_values, expected_values, rtol=2.0**-23, atol=1e-14)

@@ -135,7 +135,8 @@ def test_wrong_value_in_a_sum_of_rounded_updates_is_found_if_it_exceeds_the_roun
         np.frombuffer(total, np.float32)[(start - offset) // 4] += error
         return total
 
-    assert codec.chunk_codec.are_rounded(chunks, checksum.variances) == (name == "kernel")
+    rounded_ranges, _ = codec.chunk_codec.split_ranges(chunks, checksum.variances)
+    assert any(start in item for item in rounded_ranges) == (name == "kernel")
     codec.add_terms(chunks, terms, checksum, False)
     monkeypatch.setattr(codec.layout, "sum_weighted", sum_wrongly)
     with pytest.raises(WrongSumError):
