@@ -13,6 +13,7 @@ import time
 
 import numpy as np
 
+from hubfleet.model.arithmetic import copy_buffer
 from hubfleet.model.files import encode_weights
 from hubfleet.model.layout import Layout
 from hubfleet.provisioning.credentials import CertificateAuthority
@@ -20,7 +21,6 @@ from hubfleet.runtime.buffers import compute_digest
 from hubfleet.storage.durable import replace_file, stage_replacement
 from hubfleet.storage.local_disk import LocalDisk
 from hubfleet.storage.spare_files import SpareFiles
-from hubfleet.training.fitting import copy_model
 from hubfleet.transport.tls import TlsNetwork
 
 DATA_SIZE = 4_000_000
@@ -99,7 +99,7 @@ async def measure_cpu_costs(directory, data):
     layout = Layout(model[: len(model) - DATA_SIZE])
 
     async def compute_delta():
-        trained = layout.decode_weights(copy_model(model))
+        trained = layout.decode_weights(copy_buffer(model))
         trained["weights"] += weights
         vector = layout.subtract_weights(trained, model)
         check_result(layout.measure_norms(vector)[0] > 0, "a delta")

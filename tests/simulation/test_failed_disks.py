@@ -4,6 +4,7 @@ import errno
 
 import pytest
 
+from hubfleet.aggregation.vector_files import EntryState
 from hubfleet.errors import ConflictError, UnavailableError
 from hubfleet.ledger.roster import Settings
 from simulator import FleetConfig, Simulation, store
@@ -271,7 +272,7 @@ def test_state_of_an_update_is_served_while_the_fsync_of_a_copy_hangs(simulation
     owner.kill()
     entry = replica.peer.components.vector_store.find_update(update_id)
     simulation.call_peer(replica, lambda peer: entry.lock.acquire())  # As during an fsync.
-    entry.is_durable = False
+    entry.state = EntryState.COMPLETE
     start_time = simulation.now
 
     view = simulation.call_peer(simulation.hosts[-1], lambda peer: peer.get_update(update_id))

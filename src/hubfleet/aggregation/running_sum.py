@@ -15,7 +15,7 @@ import numpy as np
 
 from hubfleet.aggregation.encoding import VectorCodec
 from hubfleet.codec.chunks import Piece
-from hubfleet.model import arithmetic
+from hubfleet.model.arithmetic import accumulate_float32
 from hubfleet.model.header import Array
 from hubfleet.model.layout import Coefficient
 from hubfleet.runtime.buffers import Buffer
@@ -81,12 +81,9 @@ class RunningSum(Generic[KeyT]):
         return False
 
     def _accumulate_codes(self, total: Array, weight: int, pieces: Sequence[Piece]) -> None:
-        scratch = np.empty(arithmetic.BLOCK_LENGTH)
         for extent, _, step, codes in pieces:
             if codes is not None:
-                arithmetic.accumulate_float32(
-                    total[(extent.start - self._offset) // 4 :], weight * step, codes, scratch
-                )
+                accumulate_float32(total[(extent.start - self._offset) // 4 :], weight * step, codes)
 
     def compute_sum(
         self, terms: Sequence[tuple[tuple[float, float], KeyT]], read_chunk: Callable[[KeyT, range], Buffer]

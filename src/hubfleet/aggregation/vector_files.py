@@ -55,6 +55,20 @@ class VectorKind(enum.IntEnum):
     SHARD = 2  # Some chunks of a site's batch, to be summed with those of other sites.
 
 
+class EntryState(enum.Enum):
+    """A received update goes from EMPTY over PARTIAL and COMPLETE to DURABLE, and any other kind ends at COMPLETE.
+
+    An own update has SYNCED instead of COMPLETE. If it were sent before its fsync, it could supersede the next one of
+    its base round after a crash.
+    """
+
+    EMPTY = enum.auto()  # It has no file.
+    PARTIAL = enum.auto()
+    COMPLETE = enum.auto()  # All chunks are verified, and may be summed and sent on.
+    SYNCED = enum.auto()  # Durable, which the event loop has not announced yet.
+    DURABLE = enum.auto()  # Complete, and synced under its final name.
+
+
 @dataclass(eq=False)
 class Entry:
     manifest: Manifest
@@ -64,12 +78,9 @@ class Entry:
     digests: dict[int, bytes] = field(default_factory=dict)
     """The digest of each block that is in the file."""
     verified_chunks: set[int] = field(default_factory=set)
-    is_complete: bool = False
-    """All chunks are verified. An update may still be being synced."""
-    is_durable: bool = False
+    state: EntryState = EntryState.EMPTY
     is_loaded: bool = False
     """This update was read from the disk, so an earlier process may have acknowledged it."""
-    is_created: bool = False
     is_unreadable: bool = False
     """The latest read has failed without showing damage, or hangs."""
     pending_rewrite: Callable[["Entry"], None] | None = None
@@ -83,6 +94,22 @@ class Entry:
     @property
     def key(self) -> tuple[bytes, VectorKind]:
         return self.manifest.id, self.kind
+
+    @property
+    def is_complete(self) -> bool:
+        return self.state in (EntryState.COMPLETE, EntryState.DURABLE)
+
+    @property
+    def is_durable(self) -> bool:
+        return self.state in (EntryState.SYNCED, EntryState.DURABLE)
+
+    @property
+    def has_all_chunks(self) -> bool:
+        return len(self.verified_chunks) == len(self.chunk_layout.chunks)
+
+    @property
+    def update_id(self) -> str:
+        return self.manifest.updates[0].id
 
 
 class VectorFiles:
@@ -108,7 +135,7 @@ class VectorFiles:
             zip(blocks, digests or chunk_layout.compute_digests(blocks, *parts), strict=True)
         )
         self._verify_chunks(entry, chunk_layout.get_covering_chunks(blocks))
-        if entry.kind == VectorKind.UPDATE and len(entry.verified_chunks) == len(chunk_layout.chunks):
+        if entry.kind == VectorKind.UPDATE and entry.has_all_chunks:
             _check_update(entry.manifest, [entry.digests[index] for index in chunk_layout.blocks])
             self._write_trailer(entry)
 
@@ -178,19 +205,9 @@ class VectorFiles:
             manifest = self._measure_update(manifest, vector)
         if path != name_update(manifest):
             raise CorruptionError("a power loss undid the renaming of a reused file")
-        entry = Entry(
-            manifest,
-            VectorKind.UPDATE,
-            path,
-            chunk_layout,
-            dict(enumerate(digests)),
-            set(chunk_layout.chunks),
-            is_complete=True,
-            is_durable=True,
-            is_loaded=True,
-            is_created=True,
-            used_time=0.0,
-        )
+        entry = Entry(manifest, VectorKind.UPDATE, path, chunk_layout, used_time=0.0)
+        entry.state, entry.is_loaded = EntryState.DURABLE, True
+        entry.digests, entry.verified_chunks = dict(enumerate(digests)), set(chunk_layout.chunks)
         if trailer[4 + DIGEST_SIZE] < FIRST_SYNCING_STORE_VERSION:
             entry.pending_rewrite = partial(self._rewrite_file, trailer)
             self._try_rewrite(entry)

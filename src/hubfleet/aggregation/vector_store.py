@@ -26,6 +26,7 @@ from hubfleet.aggregation.vector_files import (
     CHECKSUM_ERROR_REASON,
     UPDATE_DIRECTORY,
     Entry,
+    EntryState,
     ReadBackError,
     VectorFiles,
     VectorKind,
@@ -39,7 +40,7 @@ from hubfleet.fault_table import QUARANTINE_TIMEOUT_FACTOR
 from hubfleet.ledger.record import UpdateKey, parse_update_key
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
 from hubfleet.model.layout import Layout
-from hubfleet.overlay.plan import PHASE_ONE_HEARTBEATS, CurrentPlan
+from hubfleet.overlay.plan import PHASE_ONE_HEARTBEATS, CurrentPlan, is_large_plan
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import ResultT, Signal, get_time, run_until_first
 from hubfleet.storage.disk import is_out_of_space
@@ -115,7 +116,7 @@ class VectorStore:
 
     def find_update(self, update_id: str) -> Entry | None:
         entries = self.list_complete(VectorKind.UPDATE)
-        return next((entry for entry in entries if entry.manifest.updates[0].id == update_id), None)
+        return next((entry for entry in entries if entry.update_id == update_id), None)
 
     def count_held_updates(self) -> int:
         """Return the number of updates of which at least one chunk is here, alone or in a sum."""
@@ -126,8 +127,8 @@ class VectorStore:
     def list_unreadable_updates(self) -> dict[UpdateKey, str]:
         """Return the open keys and the ids of the durable updates that this peer cannot read now."""
         entries = self.list_complete(VectorKind.UPDATE)
-        loaded = {entry.manifest.updates[0].id for entry in entries if not entry.is_unreadable}
-        names = [*self._unloaded_names, *(entry.manifest.updates[0].id for entry in entries)]
+        loaded = {entry.update_id for entry in entries if not entry.is_unreadable}
+        names = [*self._unloaded_names, *(entry.update_id for entry in entries)]
         ids = {parse_update_key(name): name for name in names if name not in loaded}
         return {key: name for key, name in ids.items() if key and self._context.ledger.settled.is_open(key)}
 
@@ -243,18 +244,19 @@ class VectorStore:
 
     def _remove_incomplete(self, manifest: Manifest) -> None:
         """Remove the partial copies of the update in manifest, in any encoding."""
-        updates = (entry for entry in self.entries.values() if entry.kind == VectorKind.UPDATE)
-        self.remove(
-            [item for item in updates if item.manifest.batch == manifest.batch and not item.is_complete]
-        )
+        self.remove([item for item in self._list_partial_updates() if item.manifest.batch == manifest.batch])
+
+    def _list_partial_updates(self) -> list[Entry]:
+        return [
+            item for item in self.entries.values() if item.kind == VectorKind.UPDATE and not item.is_complete
+        ]
 
     async def write(
         self, entry: Entry, blocks: range, parts: Sequence[Buffer], digests: Sequence[bytes] | None = None
     ) -> None:
         """Add blocks, the concatenation of parts, to entry. Raises OSError. Cancellation does not interrupt it.
 
-        The last blocks of an update return once it is durable. Another peer's can be summed and sent on
-        meanwhile. An own one cannot, since after a crash it would supersede the next one of its base round.
+        The last blocks of an update return once it is durable.
         """
         task = self._context.tasks.spawn(self._write(entry, blocks, parts, digests))
         if error := await asyncio.shield(task):
@@ -263,8 +265,7 @@ class VectorStore:
     async def _write(
         self, entry: Entry, blocks: range, parts: Sequence[Buffer], digests: Sequence[bytes] | None
     ) -> OSError | None:
-        disk, chunk_layout = self._context.disk, entry.chunk_layout
-        is_update = entry.kind == VectorKind.UPDATE
+        disk, is_update = self._context.disk, entry.kind == VectorKind.UPDATE
         is_own_update = is_update and entry.manifest.updates[0].peer == self._context.peer_id
         # Received vectors leave space for this peer's own update.
         own_bytes = 0 if is_own_update else self.update_size
@@ -274,16 +275,16 @@ class VectorStore:
             disk.rename(entry.path, path := name_update(entry.manifest))
             entry.path = path
             disk.sync_directory(UPDATE_DIRECTORY)
-            entry.is_durable = True
+            entry.state = EntryState.DURABLE if entry.is_complete else EntryState.SYNCED
 
         def write_blocks() -> None:
-            if not entry.is_created:
+            if entry.state == EntryState.EMPTY:
                 (self._spare_files if is_update else disk).create(entry.path)
-                entry.is_created = True
-            size = chunk_layout.get_size(blocks)
+                entry.state = EntryState.PARTIAL
+            size = entry.chunk_layout.get_size(blocks)
             check_voting_space(self._context, size + own_bytes)  # A refusal frees the spare file.
             self._files.write_blocks(entry, blocks, parts, digests)
-            if is_own_update and len(entry.verified_chunks) == len(chunk_layout.chunks):
+            if is_own_update and entry.has_all_chunks:
                 sync_update()
 
         async with entry.lock:
@@ -303,8 +304,8 @@ class VectorStore:
                 entry.used_time = get_time()
                 if is_update and not self.contains(entry):  # With its final name, the file would stay.
                     return None
-                if len(entry.verified_chunks) == len(chunk_layout.chunks):
-                    entry.is_complete = True
+                if entry.has_all_chunks:
+                    entry.state = EntryState.DURABLE if entry.is_durable else EntryState.COMPLETE
                     if updates := self.list_complete(VectorKind.UPDATE):
                         self.update_size = max(item.chunk_layout.encoded_size for item in updates)
                     self.changed.notify()
@@ -323,7 +324,7 @@ class VectorStore:
                 if entry.path == name_update(entry.manifest):
                     # The file stays until its key is settled, and no other update of that key may be acknowledged.
                     self._unsynced_paths.add(entry.path)
-                    self._unloaded_names[entry.manifest.updates[0].id] = False
+                    self._unloaded_names[entry.update_id] = False
                 self.remove([entry])
                 return error
         return None
@@ -378,6 +379,8 @@ class VectorStore:
 
     async def _wait_for_phase_one(self) -> None:
         """Leave the disk to the small syncs that follow a commit, which large ones delay (journal/round-speed.md)."""
+        if is_large_plan(self._context.ledger.record.body.hubs):  # It does not wait for the last promises.
+            return
         deadline = self._commit_time + PHASE_ONE_HEARTBEATS * self._context.heartbeat_interval
         await self._current_plan.changed.wait_until(lambda: self._current_plan.plan, deadline - get_time())
 
@@ -385,11 +388,11 @@ class VectorStore:
         """Return whether entry is complete and, for an update, durable and readable. Waits for a sync."""
         if entry.kind != VectorKind.UPDATE:
             return entry.is_complete
-        if entry.is_complete and not entry.is_durable:
+        if entry.state == EntryState.COMPLETE:
             async with entry.lock:
                 pass
         is_intact = not entry.is_unreadable and entry.pending_rewrite is None
-        return entry.is_complete and entry.is_durable and is_intact and self.contains(entry)
+        return entry.state == EntryState.DURABLE and is_intact and self.contains(entry)
 
     async def _check_updates(self) -> None:
         """Read a block and the trailer of each update from the device. Nothing else reads a waiting update."""
@@ -447,31 +450,23 @@ class VectorStore:
             raise
 
     def remove(self, entries: Sequence[Entry]) -> None:
-        entries = [entry for entry in entries if self.contains(entry)]
+        if not (entries := list(filter(self.contains, entries))):
+            return
         for entry in entries:
             del self.entries[entry.key]
             if entry.is_durable and self.is_open(entry.manifest):
-                self._unloaded_names[entry.manifest.updates[0].id] = False
-        if entries:
-            obsolete = [
-                entry
-                for entry in entries
-                if not (entry.is_durable and entry.manifest.updates[0].id in self.closed_entries)
-            ]
-            self._context.tasks.spawn(self._remove_files(obsolete))
-            self.prune_running_sums()
-            self.changed.notify()
+                self._unloaded_names[entry.update_id] = False
+        obsolete = [
+            item for item in entries if not (item.is_durable and item.update_id in self.closed_entries)
+        ]
+        self._context.tasks.spawn(self._remove_files(obsolete))
+        self.prune_running_sums()
+        self.changed.notify()
 
     def remove_partial_copies(self) -> None:
         """Remove the incomplete updates that their owners are sending, so that each needs a new offer."""
-        updates = (entry for entry in self.entries.values() if entry.kind == VectorKind.UPDATE)
-        self.remove(
-            [
-                entry
-                for entry in updates
-                if not entry.is_complete and entry.other_replica == entry.manifest.updates[0].peer
-            ]
-        )
+        updates = self._list_partial_updates()
+        self.remove([item for item in updates if item.other_replica == item.manifest.updates[0].peer])
 
     def release_closed(self, update_ids: Sequence[str]) -> None:
         for update_id in update_ids:
@@ -523,13 +518,8 @@ class VectorStore:
             # A sender renews its entries at least once per round.
             round_seconds = max(COMMIT_INTERVAL_SECONDS, settings.round_period + settings.collect_timeout)
             oldest_time = get_time() - round_seconds - 10 * settings.failure_timeout
-            self.remove(
-                [
-                    item
-                    for item in self.entries.values()
-                    if _is_expendable(item) and item.used_time < oldest_time
-                ]
-            )
+            stale = [item for item in self.entries.values() if item.used_time < oldest_time]
+            self.remove([item for item in stale if not item.is_complete or item.kind == VectorKind.SHARD])
             if self._undeleted_paths:
                 await self._remove_paths(list(self._undeleted_paths))
 
@@ -540,7 +530,7 @@ class VectorStore:
     def _remove_settled(self) -> None:
         previous, ledger = self._previous_ledger, self._context.ledger
         self._previous_ledger = ledger
-        durable_ids = [entry.manifest.updates[0].id for entry in self.entries.values() if entry.is_durable]
+        durable_ids = [entry.update_id for entry in self.entries.values() if entry.is_durable]
         for name in (*durable_ids, *self._unloaded_names):
             key = parse_update_key(name)
             if key is None or ledger.settled.is_open(key):
@@ -552,7 +542,3 @@ class VectorStore:
                 if is_unloaded:
                     self.changed.notify()
         self.remove([entry for entry in self.entries.values() if not self.is_open(entry.manifest)])
-
-
-def _is_expendable(entry: Entry) -> bool:
-    return not entry.is_complete or entry.kind == VectorKind.SHARD

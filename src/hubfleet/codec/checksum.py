@@ -22,7 +22,7 @@ from blake3 import blake3
 
 from hubfleet.codec.chunks import MAX_EXACT_VALUE_COUNT, Piece
 from hubfleet.model.header import Array
-from hubfleet.model.layout import Coefficient, Layout
+from hubfleet.model.layout import Coefficient, Layout, expand_coefficient
 from hubfleet.runtime.buffers import Buffer
 
 FLOAT32_ERROR = 2.0**-23
@@ -31,6 +31,8 @@ FLOAT64_ERROR = 2.0**-34
 """Per level: 2^-53 for each of the operations on 2^16 terms, and for those of the projection itself."""
 WEIGHT_PERIOD = 32749
 """A prime, so that values that move by whole blocks meet other weights."""
+BLOCK_LENGTH = 2**15
+"""The values of the smallest chunk."""
 WEIGHT_SCALE = 2.0**-64
 """Keeps the projection of the largest float64 values finite."""
 
@@ -61,7 +63,7 @@ def combine_checksums(
     """Return the checksum of a weighted sum. are_statistics has the cells that take the second of two coefficients."""
     cells, variances = np.zeros(1), np.zeros(1)
     for coefficient, checksum in terms:
-        first, second = coefficient if isinstance(coefficient, tuple) else (coefficient, coefficient)
+        first, second = expand_coefficient(coefficient)
         cells = cells + np.where(are_statistics, second, first).reshape(-1, 1) * checksum.cells
         if checksum.variances:  # The roundings of the terms are independent.
             variances = variances + first * first * np.frombuffer(checksum.variances, "<f8")
@@ -76,9 +78,10 @@ def join_checksums(parts: Sequence[Checksum], unrounded: Checksum) -> Checksum:
 
 @functools.cache
 def _generate_weights() -> Array:
-    """Return two periods of weights from +-[1, 2) * WEIGHT_SCALE. Every peer must have the same ones."""
+    """Return periodic weights from +-[1, 2) * WEIGHT_SCALE. Every peer must have the same ones."""
     integers = np.frombuffer(blake3(b"hubfleet checksum").digest(4 * WEIGHT_PERIOD), "<i4")
-    return np.tile(np.copysign(1 + np.abs(integers / 2.0**31), integers) * WEIGHT_SCALE, 2)
+    period = np.copysign(1 + np.abs(integers / 2.0**31), integers) * WEIGHT_SCALE
+    return np.resize(period, WEIGHT_PERIOD + BLOCK_LENGTH)
 
 
 class ChecksumCalculator:
@@ -113,7 +116,9 @@ class ChecksumCalculator:
         smallest_products = np.where(are_float64, 2.0**-1022, 2.0**-126 * WEIGHT_SCALE)
         self._absolute_errors = 4 * smallest_products * value_counts[: self.cell_count]
 
-    def _iterate_blocks(self, offset: int, sections: Iterable[Array]) -> Iterator[tuple[int, Array, Array]]:
+    def _iterate_blocks(
+        self, offset: int, sections: Iterable[Array], max_count: int
+    ) -> Iterator[tuple[int, Array, Array]]:
         """Yield the cell, a float64 copy and the weights of each block of the values or codes from offset."""
         weights = _generate_weights()
         for values in sections:
@@ -122,7 +127,7 @@ class ChecksumCalculator:
                     bisect.bisect_right(self._run_offsets, offset) - 1,
                     self.layout.get_value_size(offset),
                 )
-                count = min(len(values), (self._run_offsets[run + 1] - offset) // size, WEIGHT_PERIOD)
+                count = min(len(values), (self._run_offsets[run + 1] - offset) // size, max_count)
                 first = offset // size % WEIGHT_PERIOD
                 yield self._run_cells[run], values[:count].astype(np.float64), weights[first : first + count]
                 values, offset = values[count:], offset + count * size
@@ -132,7 +137,7 @@ class ChecksumCalculator:
         cells = np.zeros((self.cell_count, 2))
         with np.errstate(all="ignore"):
             for cell, products, weights in self._iterate_blocks(
-                offset, self.layout.split_range(offset, data)
+                offset, self.layout.split_range(offset, data), WEIGHT_PERIOD
             ):
                 products *= weights  # The results of BLAS depend on the processor, and ids cover these.
                 cells[cell] += products.sum(), np.abs(products, out=products).sum()
@@ -163,7 +168,7 @@ class ChecksumCalculator:
         with np.errstate(all="ignore"):
             for extent, raw_values, step, codes in pieces:
                 sections = self.layout.split_range(extent.start, raw_values) if codes is None else [codes]
-                for cell, values, weights in self._iterate_blocks(extent.start, sections):
+                for cell, values, weights in self._iterate_blocks(extent.start, sections, BLOCK_LENGTH):
                     projections[cell] += values @ weights * (step or 1)
         errors = np.abs(projections - checksum.cells[:, 0])
         return set(self._range_offsets[is_inside & ~(errors <= self.compute_tolerances(checksum))].tolist())

@@ -51,7 +51,8 @@ def decompress_frame(frame: Buffer, size: int) -> bytes:
 
 def encode_codes(codes: Array) -> bytes:
     """codes is a non-empty int16 array, with magnitudes below 2^15 - 2^7."""
-    mean_square = np.square(codes[::_SAMPLE_STRIDE].clip(-16, 16)).mean()
+    sample = np.minimum(np.abs(codes[::_SAMPLE_STRIDE], dtype=np.int64), 16)
+    mean_square = int(sample @ sample) / len(sample)
     bit_count = next(count for count, limit in _MAX_MEAN_SQUARE_BY_BIT_COUNT.items() if mean_square <= limit)
     escape, part_count = 2**bit_count - 1, 8 // bit_count
     shifted = (codes + escape // 2).view(np.uint16)  # A code below the range wraps around to above it.

@@ -12,7 +12,7 @@ import numpy as np
 
 from hubfleet.model import arithmetic
 from hubfleet.model.header import Array
-from hubfleet.model.layout import Coefficient, Layout
+from hubfleet.model.layout import Coefficient, Layout, expand_coefficient
 from hubfleet.runtime.buffers import Buffer
 
 
@@ -80,9 +80,8 @@ def compute_verified_sum(
                     references.extend(
                         _ReferenceSum(layout, offset, part) for part in (item[:size], item[size:]) if part
                     )
-            pair = coefficient if isinstance(coefficient, tuple) else (coefficient, coefficient)
             for reference in references:
-                reference.add_term(pair, data)
+                reference.add_term(expand_coefficient(coefficient), data)
             yield coefficient, data
 
     recorded_terms = record_terms()

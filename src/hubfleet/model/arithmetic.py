@@ -10,6 +10,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from hubfleet.model.header import Array, DType, is_bfloat16, is_float_dtype
+from hubfleet.runtime.buffers import Buffer
 
 BLOCK_LENGTH = 2**15
 FLOAT64_MAX = float(np.finfo(np.float64).max)
@@ -34,6 +35,11 @@ def iterate_blocks(length: int) -> Iterator[slice]:
 def allocate_buffer(size: int) -> memoryview:
     """Return size writable bytes. Unlike a bytearray they are not zeroed, and may use huge pages."""
     return np.empty(size, np.uint8).data
+
+
+def copy_buffer(data: Buffer) -> memoryview:
+    """Return a writable copy. Unlike an assignment to a memoryview, it releases the GIL."""
+    return np.frombuffer(data, np.uint8).copy().data
 
 
 def is_finite(values: Array) -> bool:
@@ -69,23 +75,12 @@ def measure_float64_norm(values: Array) -> float:
     return min(norm, FLOAT64_MAX)
 
 
-def accumulate_float32(total: Array, coefficient: float, values: Array, scratch: Array) -> None:
-    """Add coefficient * values to the float64 array total. scratch holds one float64 block."""
+def accumulate_float32(total: Array, coefficient: float, values: Array) -> None:
+    """Add coefficient * values to the start of the float64 array total."""
     for block in iterate_blocks(len(values)):
-        products = scratch[: block.stop - block.start]
-        products[:] = values[block]
+        products = values[block].astype(np.float64)
         products *= coefficient
         total[block] += products
-
-
-def scale_float32(coefficient: float, values: Array) -> Array:
-    """Return coefficient * values in float64."""
-    total = np.empty(len(values))
-    for block in iterate_blocks(len(values)):
-        products = total[block]
-        products[:] = values[block]
-        products *= coefficient
-    return total
 
 
 def accumulate_float64(total: Array, coefficient: float, values: Array) -> None:

@@ -5,6 +5,7 @@ tensors. The float32 section holds the float32, float16 and bfloat16 tensors. Ea
 """
 
 import bisect
+import itertools
 import math
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
@@ -35,6 +36,10 @@ Coefficient: TypeAlias = float | tuple[float, float]
 _FLOAT64: DType = np.dtype("<f8")
 _FLOAT32: DType = np.dtype("<f4")
 _MAGNITUDE_SAMPLE_COUNT = 2**16
+
+
+def expand_coefficient(coefficient: Coefficient) -> tuple[float, float]:
+    return coefficient if isinstance(coefficient, tuple) else (coefficient, coefficient)
 
 
 @dataclass(frozen=True, slots=True)
@@ -257,22 +262,16 @@ class Layout:
     def get_value_size(self, offset: int) -> int:
         return 8 if offset < self.float64_size else 4
 
-    def count_range_values(self, offset: int, size: int) -> tuple[int, int]:
-        """Return the numbers of float64 and float32 values in a range of a vector. Raises ValueError."""
-        float64_size = min(size, max(0, self.float64_size - offset))
-        is_aligned = not (offset % self.get_value_size(offset) or float64_size % 8 or size % 4)
-        if not (is_aligned and 0 <= offset <= offset + size <= self.vector_size):
-            raise ValueError(
-                f"offset {offset} and size {size} are not an aligned range of {self.vector_size} bytes"
-            )
-        return float64_size // 8, (size - float64_size) // 4
-
     def split_range(self, offset: int, data: Buffer) -> tuple[Array, Array]:
         """Return views of the float64 and float32 values in data, the range of a vector from offset."""
-        float64_count, float32_count = self.count_range_values(offset, len(data))
-        return (
-            np.frombuffer(data, _FLOAT64, float64_count),
-            np.frombuffer(data, _FLOAT32, float32_count, float64_count * 8),
+        size, float64_size = len(data), min(len(data), max(0, self.float64_size - offset))
+        is_aligned = not (offset % self.get_value_size(offset) or float64_size % 8 or size % 4)
+        if not (is_aligned and 0 <= offset <= self.vector_size - size):
+            raise ValueError(
+                f"{size} bytes from {offset} are not an aligned range of {self.vector_size} bytes"
+            )
+        return np.frombuffer(data, _FLOAT64, float64_size // 8), np.frombuffer(
+            data, _FLOAT32, offset=float64_size
         )
 
     def sum_weighted(self, offset: int, terms: Iterable[tuple[Coefficient, Buffer]]) -> Buffer:
@@ -281,35 +280,28 @@ class Layout:
         Each data is the same range of a finite vector, from offset. It is not used after the next term is
         requested, so the caller may reuse one buffer. Raises ValueError for no terms or a wrong range.
         """
-        result = None
-        for coefficients, data in terms:
-            coefficient, statistic_coefficient = (
-                coefficients if isinstance(coefficients, tuple) else (coefficients, coefficients)
-            )
-            float64_section, float32_section = self.split_range(offset, data)
-            if result is None:
-                result = arithmetic.allocate_buffer(len(data))
-                float64_result, float32_result = self.split_range(offset, result)
-                float64_total = arithmetic.Float64Sum(len(float64_section))
-                float32_total = arithmetic.scale_float32(coefficient, float32_section)
-                scratch = np.empty(min(len(float32_section), arithmetic.BLOCK_LENGTH))
-                float64_indices, float32_indices = self.list_statistic_indices(offset, len(data))
-                float64_statistics, float32_statistics = (
-                    arithmetic.Float64Sum(len(float64_indices)),
-                    np.zeros(len(float32_indices)),
-                )
-            elif len(data) != len(result):
+        if (first := next(terms := iter(terms), None)) is None:
+            raise ValueError("terms is empty")
+        result = arithmetic.allocate_buffer(len(first[1]))
+        float64_result, float32_result = self.split_range(offset, result)
+        float64_indices, float32_indices = self.list_statistic_indices(offset, len(result))
+        float64_total, float64_statistics = map(
+            arithmetic.Float64Sum, map(len, (float64_result, float64_indices))
+        )
+        # Adding -0.0 changes no value, and adding 0.0 would change -0.0.
+        float32_total, float32_statistics = np.full(len(float32_result), -0.0), np.zeros(len(float32_indices))
+        for coefficients, data in itertools.chain([first], terms):
+            if len(data) != len(result):
                 raise ValueError(f"a term has {len(data)} bytes, expected {len(result)}")
-            else:
-                arithmetic.accumulate_float32(float32_total, coefficient, float32_section, scratch)
+            coefficient, statistic_coefficient = expand_coefficient(coefficients)
+            float64_section, float32_section = self.split_range(offset, data)
             if len(float64_section):
                 float64_total.add_term(coefficient, float64_section)
                 float64_statistics.add_term(statistic_coefficient, float64_section[float64_indices])
+            arithmetic.accumulate_float32(float32_total, coefficient, float32_section)
             arithmetic.accumulate_float32(
-                float32_statistics, statistic_coefficient, float32_section[float32_indices], scratch
+                float32_statistics, statistic_coefficient, float32_section[float32_indices]
             )
-        if result is None:
-            raise ValueError("terms is empty")
         float64_result[:] = float64_total.compute_total()
         float64_result[float64_indices] = float64_statistics.compute_total()
         float32_total[float32_indices] = float32_statistics
@@ -336,8 +328,7 @@ class Layout:
         self._check_model(model)
         if len(vector) != self.vector_size:
             raise ValueError(f"vector has {len(vector)} bytes, expected {self.vector_size}")
-        result = arithmetic.allocate_buffer(self.model_size)
-        result[:] = model
+        result = arithmetic.copy_buffer(model)
         for values, delta, first_index in self.iterate_pairs(result, 0, vector):
             arithmetic.add_values(values.copy(), delta, values, round_number, first_index)
         self.finish_addition(result, self.list_statistics(model))

@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 
 from hubfleet.context import PeerContext
 from hubfleet.ledger.record import ModelManifest
-from hubfleet.model.arithmetic import allocate_buffer
+from hubfleet.model.arithmetic import copy_buffer
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import get_time
 from hubfleet.store.files import ModelKey
@@ -41,10 +41,4 @@ class ModelCache:
                 self.entry = None if self.entry is entry else self.entry
                 return None
             entry.verification_time = start_time
-
-        def copy_model() -> memoryview:
-            model = allocate_buffer(len(entry.data))
-            model[:] = entry.data
-            return model
-
-        return await context.disk.run(copy_model) if needs_copy else entry.data
+        return await context.disk.run(lambda: copy_buffer(entry.data)) if needs_copy else entry.data

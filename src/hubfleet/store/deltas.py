@@ -10,11 +10,11 @@ from collections.abc import Collection, Iterable, Sequence
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
 from hubfleet.codec.addition import ModelAdder, WrongModelError
 from hubfleet.codec.chunks import ChunkCodec
 from hubfleet.ledger.record import EncodedRecord, ModelManifest, RoundNumber
-from hubfleet.model.arithmetic import allocate_buffer
 from hubfleet.model.header import extract_header
 from hubfleet.model.kinds import TensorKinds
 from hubfleet.model.layout import Layout
@@ -168,12 +168,14 @@ def load_model(
     """Return a verified model, writable. It needs the memory of one model."""
     if chain:
         return _rebuild_model(files, manifest, chain)
-    name, model = format_model_name(*key), allocate_buffer(manifest.size)
+    name, model = format_model_name(*key), np.empty(manifest.size, np.uint8)
     for offset, chunk in zip(manifest.chunk_offsets, files.iterate_chunks(name, manifest), strict=False):
-        model[offset : offset + len(chunk)] = chunk
+        model[offset : offset + len(chunk)] = np.frombuffer(
+            chunk, np.uint8
+        )  # Releases the GIL during page faults.
     if files.read(name, manifest.size, 1):
         raise CorruptionError(f"the file exceeds {manifest.size} bytes")
-    return model
+    return model.data
 
 
 def _rebuild_model(files: StoreFiles, manifest: ModelManifest, chain: Sequence[DeltaFile]) -> memoryview:

@@ -12,7 +12,6 @@ from typing import Protocol
 from hubfleet.aggregation.manifest import Metric
 from hubfleet.errors import HubfleetError, InvalidUpdateError
 from hubfleet.ledger.record import MAX_SAMPLE_COUNT
-from hubfleet.model.arithmetic import allocate_buffer
 from hubfleet.model.layout import Layout
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.training.trainer import FitContext, FitResult, Trainer
@@ -49,12 +48,6 @@ class Executor(Protocol):
 
     async def stop(self) -> None:
         """Discard the trainer."""
-
-
-def copy_model(model: Buffer) -> memoryview:
-    copy = allocate_buffer(len(model))
-    copy[:] = model
-    return copy
 
 
 def compute_update(

@@ -14,9 +14,10 @@ from pathlib import Path
 import msgspec
 
 from hubfleet.errors import InvalidUpdateError
+from hubfleet.model.arithmetic import copy_buffer
 from hubfleet.model.kinds import describe_contradiction
 from hubfleet.model.layout import Layout
-from hubfleet.training.fitting import compute_update, copy_model, describe_error
+from hubfleet.training.fitting import compute_update, describe_error
 from hubfleet.training.loader import get_trainer_version, load_trainer
 from hubfleet.training.worker_messages import LENGTH_SIZE, Failed, Fit, Fitted, Ready, Start, encode_message
 
@@ -61,7 +62,7 @@ def _serve_requests(connection: socket.socket, model_fd: int, vector_fd: int) ->
     connection.sendall(encode_message(Ready(get_trainer_version(start.trainer_spec), warning)))
     while message := read_message():
         context = msgspec.msgpack.decode(message, type=Fit).context
-        private_model = model if getattr(trainer, "accepts_shared_weights", False) else copy_model(model)
+        private_model = model if getattr(trainer, "accepts_shared_weights", False) else copy_buffer(model)
         update = compute_update(trainer, layout, context, model, private_model, vector)
         del private_model
         try:

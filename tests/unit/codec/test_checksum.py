@@ -88,7 +88,7 @@ def draw_weights(draw):
 
 def draw_vector(data, layout):
     """Hypothesis favours zeros, denormal numbers and the largest values."""
-    float64_count, float32_count = layout.count_range_values(0, layout.vector_size)
+    float64_count, float32_count = map(len, layout.split_range(0, bytes(layout.vector_size)))
     finite = {"allow_nan": False, "allow_infinity": False}
     float64_section = data.draw(arrays("<f8", float64_count, elements=finite))
     return float64_section.tobytes() + data.draw(arrays("<f4", float32_count, elements=finite)).tobytes()

@@ -1,8 +1,9 @@
 """Federated averaging in one process, on the production arithmetic."""
 
+from hubfleet.model.arithmetic import copy_buffer
 from hubfleet.model.header import extract_header
 from hubfleet.model.layout import Layout
-from hubfleet.training.fitting import compute_update, copy_model
+from hubfleet.training.fitting import compute_update
 from hubfleet.training.trainer import FitContext
 
 
@@ -13,7 +14,7 @@ def run_federated_averaging(model, trainers, round_count):
     for base_round in range(round_count):
         context = FitContext(base_round, "peer", "site")
         updates = [
-            compute_update(trainer, layout, context, model, copy_model(model), None) for trainer in trainers
+            compute_update(trainer, layout, context, model, copy_buffer(model), None) for trainer in trainers
         ]
         total_count = sum(update.sample_count for update in updates)
         terms = [(update.sample_count / total_count, update.vector) for update in updates]
