@@ -20,8 +20,9 @@ from promise_check.feature_scenarios import (
     restores,
     trainers,
     updates,
+    upgrades,
 )
-from promise_check.settings import Settings
+from promise_check.settings import Settings, create_large_settings
 
 create_settings = partial(Settings, is_observed=True)
 create_recovery_settings = partial(create_settings, has_recovery=True)
@@ -31,6 +32,8 @@ create_odd_settings = partial(Settings, has_statistic=True, is_started_by_scenar
 SCENARIOS = {
     "remove_expired": (operators.run_expired_removal, Settings(round_period=2)),  # The longest starts first.
     "upgrade": (restores.run_upgrade, Settings(starts_on_old_release=True, has_trainers=True)),
+    "fleet_upgrades": (upgrades.run_fleet_upgrades, Settings((4, 4, 2, 2), has_trainers=True)),
+    "large_upgrades": (upgrades.run_fleet_upgrades, create_large_settings(200, 25_000, collect_timeout=5)),
     "mistakes": (operators.run_mistakes, create_odd_settings((5, 3, 2, 1))),
     "mistakes_with_disks": (operators.run_mistakes, create_odd_settings((3, 3, 3), has_own_disks=True)),
     "odd_training": (odd_training.run_each_oddity, create_odd_settings((5, 3, 1), is_observed=True)),

@@ -252,6 +252,16 @@ class VirtualConnection:
         elif frame is _HELLO:
             self.is_established = True
             self._propagate(_ACCEPT)
+            self._receive_preamble()
         elif self._handshake is not None and not self._handshake.done():
             self.is_established = True
             self._handshake.set_result(None)
+            if self._interface.greeting:
+                self._interface.loop.call_soon(self._receive_preamble)
+
+    def _receive_preamble(self) -> None:
+        """As in TlsConnection, a dial succeeds before the other end's wire version is known."""
+        local, remote = self._interface, self.remote._interface
+        local.on_greeting(self.peer_id, remote.greeting)
+        if local.wire_version != remote.wire_version:
+            self.close()

@@ -137,6 +137,9 @@ class Fleet:
     def heal_all(self) -> None:
         """Undo every fault that can be undone, and start every host."""
         for host in self.all_hosts:
+            if host.installation:
+                host.installation.installed.update(*(item.installation.installed for item in self.all_hosts))
+                self._update_conditions()
             host.cancel_pending_faults()
             host.set_disk_full(False)
             host.set_read_errno(None)

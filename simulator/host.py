@@ -69,6 +69,8 @@ class Host(Machine):
     def is_healthy(self) -> bool:
         disk = self.disk
         lacks_space = disk.is_full or disk.space_limit is not None
+        if self.installation and self.installation.required not in self.installation.installed:
+            return False
         return self.is_responsive and not (lacks_space or disk.extra_latency or self.has_hardware_fault)
 
     @property

@@ -2,7 +2,7 @@
 
 import abc
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from typing import TYPE_CHECKING, Self
 
 from hubfleet.context import RestartRequiredError
@@ -11,11 +11,14 @@ from hubfleet.ledger.genesis import UNUSED_MARKER, Genesis
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Member
 from hubfleet.peer.peer import Peer
+from hubfleet.upgrade.proof import Release
+from hubfleet.upgrade.switch import SwitchRequiredError
 from hubfleet.views import StatusView
 from simulator.disk import VirtualDisk
 from simulator.keyring import SimulatedKeyring
 from simulator.loop import VirtualLoop
 from simulator.network import NetworkInterface
+from simulator.releases import FIRST_RELEASE, SimulatedInstallation
 
 if TYPE_CHECKING:
     from simulator.fleet import Fleet
@@ -46,6 +49,8 @@ class Machine(abc.ABC):
         """Like the credentials, it is outside the store and survives every disk fault."""
         self.wall_clock_offset = 0.0
         """Seconds by which the wall clock is ahead of Fleet.unix_time. It survives every other fault."""
+        self.installation: SimulatedInstallation | None = None
+        """None in a run without upgrades."""
         self.is_running = False
         """True also while the process is paused."""
         self._fleet = fleet
@@ -74,7 +79,7 @@ class Machine(abc.ABC):
     def get_status(self) -> StatusView:
         return self.loop.call_now(self.peer.get_status)
 
-    def start(self, start_ledger: Ledger | None = None) -> None:
+    def start(self, start_ledger: Ledger | None = None, release: Release = FIRST_RELEASE) -> None:
         """Restore power if it was lost, and start a process with a new clock."""
         genesis = self.genesis
         if self.is_running or self.is_retired or genesis is None:
@@ -102,7 +107,10 @@ class Machine(abc.ABC):
         )
         self._load_key()
         self.is_running = True
-        self.loop.spawn_task(self._run_peer(self.peer), "exception in Peer.run")
+        run = self.peer.run
+        if self.installation:
+            run = self.installation.prepare_peer(self.peer, self._interface, release)
+        self.loop.spawn_task(self._run_peer(run, release), "exception in Peer.run")
         self._on_start()
         fleet.record_fault(self.name, "starts")
 
@@ -175,13 +183,20 @@ class Machine(abc.ABC):
     def _on_start(self) -> None:
         """Called for each new process, before it runs."""
 
-    async def _run_peer(self, peer: Peer) -> None:
+    async def _run_peer(self, run: Callable[[], Coroutine], release: Release) -> None:
         fault = self.disk.read_fault
         try:
-            await peer.run()
+            await run()
         except RestartRequiredError as error:
             self.kill()
-            self._fleet.scheduler.call_later(0.0, self._restart_after_exit, self.loop, error.start_ledger)
+            self._fleet.scheduler.call_later(
+                0.0, self._restart_after_exit, self.loop, error.start_ledger, release
+            )
+            return
+        except SwitchRequiredError as error:
+            self._fleet.record_event(self.name, str(error))
+            self.kill()
+            self._fleet.scheduler.call_later(0.0, self._restart_after_exit, self.loop, None, error.release)
             return
         except ConfigurationError as error:
             # A process that cannot read its state exits, and its service manager starts it again.
@@ -192,9 +207,11 @@ class Machine(abc.ABC):
             return
         raise RuntimeError("Peer.run returned before it was cancelled")
 
-    def _restart_after_exit(self, loop: VirtualLoop, start_ledger: Ledger | None = None) -> None:
+    def _restart_after_exit(
+        self, loop: VirtualLoop, start_ledger: Ledger | None = None, release: Release = FIRST_RELEASE
+    ) -> None:
         if self.loop is loop and self._power_cut_id is None:
-            self.start(start_ledger)
+            self.start(start_ledger, release)
 
     def _stop_process(self) -> None:
         self.cancel_pending_faults()

@@ -168,6 +168,7 @@ class VirtualNetwork:
         if source_id in self.interfaces:
             interface = NetworkInterface(self, source_id, self.interfaces[source_id].loop)
             interface.key_generation = self.interfaces[source_id].key_generation
+            interface.wire_version = self.interfaces[source_id].wire_version
             interface.loop.spawn_task(send_frames(), "frame injection")
 
     def _create_port(self, uplink_mbit: float | None, downlink_mbit: float | None) -> Port:
@@ -224,6 +225,9 @@ class NetworkInterface:
         self.loop = loop
         self.key_generation = 0
         """That of the certificate which new connections present."""
+        self.wire_version: object = None
+        self.greeting = b""
+        self.on_greeting: Callable[[int, bytes], None] = lambda peer_id, greeting: None
         self.handler: FrameHandler = _DiscardingHandler()
         self.connections: dict[VirtualConnection, None] = {}
 

@@ -53,9 +53,9 @@ class RecoveryRun:
         self._operator = RecoveryOperator(simulation, self._checker)
         self._context = FaultContext(simulation)
         weights = RecoveryFaults(self._operator).get_weights()
-        self.injector = FaultInjector(
-            self._context, weights, fault_names or [fault.__name__ for fault in weights]
-        )
+        self.injectors = [
+            FaultInjector(self._context, weights, fault_names or [fault.__name__ for fault in weights])
+        ]
 
     def run_phases(self) -> None:
         """Inject faults; then heal, and require that at most one more command leaves one working fleet."""
@@ -63,9 +63,11 @@ class RecoveryRun:
         simulation.start_all()
         simulation.wait_for_round(2)
         duration = 6 * context.round_time + context.rng.uniform(100, 200) * context.heartbeat
-        self.injector.start_faults(mean_interval=duration / context.rng.choice((5, 10, 20)))
+        for injector in self.injectors:
+            injector.start_faults(mean_interval=duration / context.rng.choice((5, 10, 20)))
         simulation.run_for(duration)
-        self.injector.freeze()
+        for injector in self.injectors:
+            injector.freeze()
         simulation.record_event("scenario", "the healed phase begins")
         simulation.heal_all()
         self._settle()

@@ -36,7 +36,8 @@ from simulator.faults.restores import erase_majority
 from simulator.faults.retention import RetentionFaults
 from simulator.faults.sites import destroy_site, draw_acknowledgement
 from simulator.faults.symbols import destroy_replicas
-from simulator.operator import CHANGE_TIMEOUT_SECONDS
+from simulator.faults.upgrades import Upgrades
+from simulator.operator import CHANGE_TIMEOUT_SECONDS, Operator
 from simulator.recovery_run import RecoveryRun, generate_recovery_config, has_recoveries
 from simulator.simulation import Simulation
 from simulator.violation import Violation
@@ -74,6 +75,9 @@ FIRST_TIMED_TRAINING_SEED = 1_400_000_000
 FIRST_NAT_SEED = 1_600_000_000
 """Lower seeds lack outbound-only sites."""
 NAT_PROBABILITY = 0.5
+FIRST_UPGRADE_SEED = 1_700_000_000
+"""Lower seeds lack `hubfleet upgrade`."""
+UPGRADE_PROBABILITY = 0.5
 DENSE_TENSOR_PROBABILITY = 0.7
 
 
@@ -178,6 +182,7 @@ def run_seed(
         if changes and config.dense_value_count:
             weights = {changes.change_precision: 1.0}
             injectors.append(FaultInjector(FaultContext(simulation, "precision"), weights, fault_names))
+        injectors += _create_upgrade_injectors(seed, simulation, simulation.operator, fault_names)
         if has_absence:
             injectors.append(FaultInjector(FaultContext(simulation, "absence"), {}))
             injectors[-1].start_once(leave_with_updates, 1.0, 5 * context.round_time)
@@ -201,7 +206,19 @@ def _run_recovery_seed(
     with Simulation(config, seed, timeline, has_peer_logs) as simulation:
         simulation.write_line("scenario", str(config))
         run = RecoveryRun(simulation, fault_names)
-        return _collect_result(seed, simulation, run.run_phases, [run.injector], start_time)
+        run.injectors += _create_upgrade_injectors(seed, simulation, None, fault_names)
+        return _collect_result(seed, simulation, run.run_phases, run.injectors, start_time)
+
+
+def _create_upgrade_injectors(
+    seed: int, simulation: Simulation, operator: Operator | None, fault_names: Collection[str]
+) -> list[FaultInjector]:
+    is_drawn = seed >= FIRST_UPGRADE_SEED and random.Random(f"{seed}/upgrade").random() < UPGRADE_PROBABILITY
+    if not (Upgrades.upgrade_fleet.__name__ in fault_names if fault_names else is_drawn):
+        return []
+    return [
+        FaultInjector(FaultContext(simulation, "upgrades"), {Upgrades(simulation, operator).upgrade_fleet: 1})
+    ]
 
 
 def _collect_result(

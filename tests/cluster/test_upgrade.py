@@ -53,6 +53,10 @@ class Upgrades:
             item["name"]: item for item in map(json.loads, self.run("members --json").stdout.splitlines())
         }
 
+    def get_problems(self, name):
+        result = self.run(f"status --json --peer-directory {self.fleet.get_peer_directory(name)}")
+        return "; ".join(json.loads(result.stdout)["problems"])
+
     def wait_for_release(self, version, *names):
         clients = [self.fleet.clients[name] for name in names]
         wait_until(
@@ -102,9 +106,9 @@ def test_fleet_switches_twice_and_absent_boxes_follow(fleet):
     assert upgrades.upgrade("90.0.0")["unready"] == [late]
     upgrades.wait_for_release("90.0.0", *members[:-1])
     wait_until(
-        lambda: "release 90.0.0: ModuleNotFoundError" in str(fleet.clients[late].get_status().upgrade_error),
-        "the box says why",
+        lambda: "release 90.0.0: ModuleNotFoundError" in upgrades.get_problems(late), "the box says why"
     )
+    wait_until(lambda: f"not upgraded: {late}" in upgrades.get_problems(first), "the fleet names the box")
     wait_until(lambda: upgrades.list_members()[late]["release"] == VERSION, "members has its release")
     shutil.rmtree(broken)
     upgrades.stage("90.0.0", 1, late)

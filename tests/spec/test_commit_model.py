@@ -82,7 +82,11 @@ def run_command(arguments: list[str], working_directory: Path) -> str:
 
 
 def search_model(
-    defines: Defines, build_directory: Path, optimization_level: int, model_name: str = "commit.pml"
+    defines: Defines,
+    build_directory: Path,
+    optimization_level: int,
+    model_name: str = "commit.pml",
+    depth_limit: int = DEPTH_LIMIT,
 ) -> SearchResult:
     """Build the verifier in build_directory and search until the first error or the last state."""
     shutil.copytree(SPEC_DIRECTORY, build_directory, dirs_exist_ok=True)
@@ -91,7 +95,7 @@ def search_model(
     # Every transition touches global state, so partial order reduction would only cost time.
     compiler_flags = [f"-O{optimization_level}", "-DSAFETY", "-DNOREDUCE", f"-DMEMLIM={MEMORY_LIMIT_MB}"]
     run_command(["gcc", *compiler_flags, "-w", "-o", "pan", "pan.c"], build_directory)
-    output = run_command(["./pan", "-n", f"-m{DEPTH_LIMIT}", f"-w{HASH_TABLE_BITS}"], build_directory)
+    output = run_command(["./pan", "-n", f"-m{depth_limit}", f"-w{HASH_TABLE_BITS}"], build_directory)
     print(" ".join(define_flags), output, sep="\n")
     summary = re.search(r"errors: (\d+)", output)
     assert summary, f"the verifier printed no error count:\n{output}"

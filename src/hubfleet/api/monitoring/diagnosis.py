@@ -124,9 +124,12 @@ class Observation:
 
     @cached_property
     def peers_by_other_release(self) -> dict[str, set[int]]:
-        """The members that this peer has refused for their wire version, by the label of that version."""
-        peers: dict[str, set[int]] = {}
-        for peer_id in sorted((self.other_versions.keys() & self.ledger.roster.by_id) - self.live_peers):
+        """The members that lack a committed upgrade, and the others that this peer has refused, by their label."""
+        notices = self.fleet_status.notices if self.fleet_status else ()
+        absent = self.ledger.roster.by_id.keys() - self.live_peers
+        outdated = absent & {peer_id for peer_id, item, _ in notices if item is Condition.SEEN_NOT_UPGRADED}
+        peers = {"not upgraded": outdated | self.peers_by_condition[Condition.NOT_UPGRADED]}
+        for peer_id in sorted(self.other_versions.keys() & absent - outdated):
             label = f"another release (wire protocol {self.other_versions[peer_id]}, not {WIRE_VERSION})"
             peers.setdefault(label, set()).add(peer_id)
         return peers
@@ -331,6 +334,7 @@ def _list_own_problems(observation: Observation) -> list[str]:
             ("this peer is fenced", status.fence_reason),
             ("this peer's disk fails", status.storage_error),
             ("this peer's trainer fails", status.trainer_error),
+            ("this peer is not upgraded", status.upgrade_error),
         )
         if cause
     ]

@@ -264,10 +264,14 @@ class FleetStatusExchange:
                 (Condition.TRAINER_ERROR, self._peer.trainer_error),
                 (Condition.OTHER_KINDS, self._peer.kind_check.has_other_kinds),
                 (Condition.BEHIND, self._is_behind()),
+                (Condition.NOT_UPGRADED, self._peer.upgrade_error),
             )
             if cause
         ]
-        return tuple(notices)
+        return (
+            *notices,
+            *((item, Condition.SEEN_NOT_UPGRADED, 0) for item in self._peer.get_outdated_peers()),
+        )
 
     def _list_own_notices(self) -> tuple[Notice, ...]:
         context, notices = self._context, list(self._list_own_problems())

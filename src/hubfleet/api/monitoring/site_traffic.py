@@ -37,7 +37,8 @@ class SiteTrafficCounter:
         context, counters, round_number = self._context, self._context.messenger.counters, 0
         while True:
             await asyncio.sleep(context.heartbeat_interval)
-            await context.ledger_changed.wait_until(lambda: context.ledger.round > round_number)  # noqa: B023
+            while context.ledger.round <= round_number or not context.messenger.is_started:
+                await context.ledger_changed.wait()
             round_number, record, site = context.ledger.round, context.ledger.record, context.member.site
             for index, counts in enumerate((counters.sent_bytes_by_peer, counters.received_bytes_by_peer)):
                 self._pending[index] += sum(counts[item] for item in counts if not context.is_in_site(item))

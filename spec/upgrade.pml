@@ -1,0 +1,187 @@
+/* The switch to a new release (upgrade/switch.py). See README.md.
+ *
+ * Order number r names release r, and each release has its own wire and store version. Every box is started
+ * with the command line of release 0. Every order is signed, and any one peer may learn of its commit, or none.
+ */
+
+#ifndef LAST_RELEASE
+#define LAST_RELEASE 1
+#endif
+#ifndef HAS_LATE_INSTALLATION
+#define HAS_LATE_INSTALLATION 0 /* Peer 0 installs each release at any time. */
+#endif
+#ifndef HAS_DAMAGE
+#define HAS_DAMAGE 0 /* Peer 0 may lose its store, or only the file of its proof. */
+#endif
+#ifndef HAS_RECOVERY
+#define HAS_RECOVERY 0 /* The last peer may survive alone, and lock the others out. */
+#endif
+#ifndef HAS_THIEF
+#define HAS_THIEF 0 /* A removed box claims that any order has committed. Peer 0 does not know of its removal. */
+#endif
+#ifndef WITNESS
+#define WITNESS 0
+#endif
+
+#define NO_MUTATION 0
+#define ORDER_IS_PROOF 1
+#define START_RUNS_NEWEST_RELEASE 2
+#define VERSION_CHECK_FIRST 3
+#define SWITCH_BEFORE_FSYNC 4
+#define SWITCH_WITHOUT_CHECK 5
+#define NO_SEARCH_FOR_NEWER_STORE 6
+#define LOWER_PROOF_REPLACES 7
+#define RECOVERY_UNDOES_UPGRADE 8
+#define LOCK_OUT_SPANS_RECOVERIES 9
+#define SENDER_IS_WITNESS 10
+#ifndef MUTATION
+#define MUTATION NO_MUTATION
+#endif
+
+#define PEER_COUNT 3
+#define SURVIVOR 2
+#define THIEF 3
+#define OFF 255
+
+byte running[PEER_COUNT];
+byte store[PEER_COUNT];  /* The store's version. */
+byte ledger[PEER_COUNT]; /* The highest order in the durable ledger. */
+byte proof[PEER_COUNT], witness[PEER_COUNT], saved_proof[PEER_COUNT], saved_witness[PEER_COUNT];
+byte committed = 1;      /* Bit r: some ledger has had order r. */
+byte installed = 255 - 254 * HAS_LATE_INSTALLATION; /* On peer 0. */
+bool is_recovered, is_damaged;
+hidden byte i, j, pass, absent;
+
+#define has(set, r) (((set) >> (r)) & 1)
+#define is_running(p) (running[p] != OFF)
+#define is_staged(p, r) (p != 0 || has(installed, r))
+#define is_in_new_epoch(p) (is_recovered && p == SURVIVOR) /* Every order is of the first epoch. */
+#define is_locked_out(p, w) ((w == THIEF && p != 0) || (is_in_new_epoch(p) && w != SURVIVOR))
+
+/* spin names the failed property by its variable. */
+hidden byte NO_EARLY_START, RELEASE_IS_STAGED, STORE_OPENS, QUORUM_CONVERGES, NO_WITNESS;
+#define check(property, condition) property = (condition); assert(property)
+
+inline start_release(p, r) {
+    check(NO_EARLY_START, has(committed, r) || (HAS_THIEF && p == 0));
+    check(RELEASE_IS_STAGED, is_staged(p, r));
+    check(STORE_OPENS, store[p] <= r);
+    running[p] = r; store[p] = r; proof[p] = saved_proof[p]; witness[p] = saved_witness[p]
+}
+
+inline start(p) {
+    if
+    :: MUTATION == START_RUNS_NEWEST_RELEASE -> j = LAST_RELEASE
+    :: else -> j = (is_staged(p, saved_proof[p]) -> saved_proof[p] : 0)
+    fi;
+    j = (store[p] > j && MUTATION != NO_SEARCH_FOR_NEWER_STORE -> store[p] : j);
+    start_release(p, j)
+}
+
+/* No rule tells peers 0 and 1 apart as witnesses. */
+inline sign_proof(p) {
+    if
+    :: ledger[p] && ledger[p] >= proof[p] -> proof[p] = ledger[p]; witness[p] = (p == SURVIVOR -> p : 0)
+    :: else
+    fi
+}
+
+inline save_proof(p) {
+    if
+    :: MUTATION != SWITCH_BEFORE_FSYNC -> saved_proof[p] = proof[p]; saved_witness[p] = witness[p]
+    :: else
+    fi
+}
+
+inline switch_release(p) {
+    save_proof(p);
+    if
+    :: proof[p] > running[p] && (is_staged(p, proof[p]) || MUTATION == SWITCH_WITHOUT_CHECK) ->
+        j = proof[p]; start_release(p, j)
+    :: else
+    fi
+}
+
+inline receive_proof(p, r, w) {
+    if
+    :: (r > proof[p] || (r && MUTATION == LOWER_PROOF_REPLACES)) &&
+        !(is_locked_out(p, w) && (!is_in_new_epoch(p) || MUTATION == LOCK_OUT_SPANS_RECOVERIES)) &&
+        !(is_in_new_epoch(p) && MUTATION == RECOVERY_UNDOES_UPGRADE) ->
+        proof[p] = r; witness[p] = w
+    :: else
+    fi
+}
+
+inline greet(p, sender) {
+    if
+    :: MUTATION == VERSION_CHECK_FIRST && running[p] != running[sender]
+    :: else ->
+        j = (MUTATION == SENDER_IS_WITNESS -> sender : witness[sender]);
+        receive_proof(p, proof[sender], j)
+    fi
+}
+
+/* All peers but `absent` run, have every release and connect. They must reach one release without a commit. */
+inline check_convergence() {
+    installed = 255;
+    for (i : 0 .. PEER_COUNT - 1) {
+        if
+        :: i != absent && !is_running(i) -> start(i)
+        :: else
+        fi
+    }
+    for (pass : 0 .. 3) {
+        for (i : 0 .. PEER_COUNT - 1) {
+            if
+            :: i != absent ->
+                sign_proof(i);
+                if
+                :: (i + 1 + pass % 2) % PEER_COUNT != absent -> greet(i, (i + 1 + pass % 2) % PEER_COUNT)
+                :: else
+                fi;
+                switch_release(i)
+            :: else
+            fi
+        }
+    }
+    check(QUORUM_CONVERGES,
+        (absent == 0 || absent == 1 || running[0] == running[1]) &&
+        (absent == 0 || absent == 2 || running[0] == running[2]) &&
+        (absent == 1 || absent == 2 || running[1] == running[2]))
+}
+
+active proctype fleet() {
+    byte p, other, r;
+    do
+    :: atomic {
+        select (p : 0 .. 2); select (other : 0 .. 2); select (r : 1 .. LAST_RELEASE);
+        if
+        :: !is_running(p) -> d_step { start(p) }
+        :: is_running(p) -> running[p] = OFF; proof[p] = 0; witness[p] = 0 /* A power cut. */
+        :: is_running(p) && MUTATION == ORDER_IS_PROOF && r > proof[p] -> proof[p] = r
+        :: is_running(p) && r > ledger[p] && !is_in_new_epoch(p) ->
+            ledger[p] = r; committed = committed | 1 << r
+        :: is_running(p) -> d_step { sign_proof(p) }
+        :: is_running(p) && is_running(other) -> d_step { greet(p, other) }
+        :: is_running(p) -> d_step { save_proof(p) }
+        :: is_running(p) -> d_step { switch_release(p) }
+        :: HAS_LATE_INSTALLATION -> installed = installed | 1 << r
+        :: HAS_DAMAGE && !is_running(0) -> saved_proof[0] = 0; saved_witness[0] = 0; is_damaged = true
+        :: HAS_DAMAGE && !is_running(0) ->
+            saved_proof[0] = 0; saved_witness[0] = 0; store[0] = 0; ledger[0] = 0; is_damaged = false
+        :: HAS_RECOVERY && !is_recovered -> is_recovered = true
+        :: HAS_RECOVERY && !is_recovered && r > ledger[SURVIVOR] -> /* A kept proposal. */
+            is_recovered = true; ledger[SURVIVOR] = r; committed = committed | 1 << r
+        :: HAS_THIEF && is_running(p) -> d_step { receive_proof(p, r, THIEF) }
+        fi;
+        check(NO_WITNESS, !(WITNESS == 1 && running[1] == 1 && !ledger[1] && !ledger[2] && running[0] == OFF));
+        check(NO_WITNESS, !(WITNESS == 2 && is_recovered && running[SURVIVOR] == 1 && !ledger[SURVIVOR]));
+        p = 0; other = 0; r = 0
+    }
+    :: !HAS_THIEF -> atomic {
+        select (p : 0 .. 3); /* 3 is nobody. A peer that has lost its proof is no part of the quorum. */
+        d_step { absent = (is_damaged -> 0 : p); check_convergence() };
+        break
+    }
+    od
+}

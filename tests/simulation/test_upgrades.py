@@ -1,0 +1,189 @@
+"""`hubfleet upgrade` in a simulated fleet, whose releases all have different wire and store versions."""
+
+import pytest
+
+from hubfleet.ledger.roster import Settings
+from hubfleet.upgrade.proof import Proof, Release, encode_greeting, sign_order
+from hubfleet.upgrade.switch import PROOF_PATH, UpgradeSwitch
+from simulator import Simulation
+from simulator.config import create_sites
+from simulator.faults.upgrades import Upgrades
+from simulator.keyring import sign_as_admin
+from simulator.releases import FIRST_RELEASE
+from simulator.runner import run_seed
+from tests.simulation.fleets import create_config, run_to_round
+from tests.simulation.test_controls import commit_change
+from tests.simulation.test_recovery import recover_fleet
+
+RELEASE = Release(1, 1, 0)
+CONFIG = create_config(
+    create_sites(3, 2, 2), settings=Settings(round_period=20.0, collect_timeout=10.0), training_time=2.0
+)
+
+
+def stage_release(simulation):
+    upgrades = Upgrades(simulation, simulation.operator)
+    upgrades.install_release(simulation.hosts, RELEASE)
+    run_to_round(simulation, 1)
+    return upgrades
+
+
+def list_releases(hosts):
+    return {host.installation.running for host in hosts}
+
+
+def wait_for_switch(simulation, hosts):
+    simulation.run_until(lambda: list_releases(hosts) == {RELEASE}, 30, f"the switch of {hosts}")
+
+
+def commit_on_one_host(simulation):
+    """Return the only host that has learnt of the commit, and the others, which have lost power."""
+    upgrades, informed = stage_release(simulation), []
+
+    def cut_power(host):
+        informed.append(host)
+        for other in simulation.list_other_hosts([host]):
+            other.lose_power()
+
+    upgrades.on_commit = cut_power
+    upgrades.submit_order(simulation.hosts[0], RELEASE)
+    simulation.run_until(lambda: informed, 30, "the commit")
+    wait_for_switch(simulation, informed)
+    return informed[0], simulation.list_other_hosts(informed)
+
+
+@pytest.mark.parametrize("has_greetings", [True, False])
+def test_proof_of_one_peer_restores_a_bare_quorum(has_greetings, monkeypatch):
+    if not has_greetings:
+        monkeypatch.setattr(UpgradeSwitch, "_on_greeting", lambda *arguments: None)
+    with Simulation(CONFIG) as simulation:
+        informed, others = commit_on_one_host(simulation)
+        round_number = informed.ledger.round
+        for host in others[: simulation.quorum_size - 1]:
+            host.start()
+        simulation.run_for(40)
+        assert (informed.ledger.round > round_number) == has_greetings
+        if has_greetings:
+            simulation.finish()
+            assert list_releases(simulation.hosts) == {RELEASE}
+
+
+def test_votes_without_a_quorum_switch_nobody():
+    with Simulation(CONFIG) as simulation:
+        upgrades = stage_release(simulation)
+
+        def list_voters():
+            records = (
+                (host, host.peer.components.state.acceptor.decode_voted_record()) for host in simulation.hosts
+            )
+            return [host for host, record in records if record and record.body.change]
+
+        upgrades.submit_order(simulation.hosts[0], RELEASE)
+        while not list_voters():
+            simulation.run_for(0.001)
+        minority = (list_voters() + simulation.list_other_hosts(list_voters()))[: simulation.quorum_size - 1]
+        for host in simulation.list_other_hosts(minority):
+            host.lose_power()
+        simulation.run_for(5)
+        for host in minority:
+            host.lose_power()
+            host.start()
+        simulation.run_for(60)
+        assert list_voters() and list_releases(simulation.hosts) == {FIRST_RELEASE}
+
+
+def test_removed_box_is_no_witness_of_a_signed_order():
+    with Simulation(CONFIG) as simulation:
+        stage_release(simulation)
+        *members, thief = simulation.hosts
+        commit_change(simulation, removed=[thief])
+        simulation.run_for(5)
+        proof = Proof.sign(sign_order(RELEASE, 0, sign_as_admin), 2, thief.keyring)
+        for host in members:  # A member that lacks the removal would pass it on in this way.
+            host.loop.call_now(
+                lambda host=host: simulation.network.interfaces[host.id].on_greeting(
+                    0, encode_greeting(RELEASE, proof)
+                )
+            )
+        simulation.run_for(30)
+        assert list_releases(members) == {FIRST_RELEASE}
+
+
+def test_box_follows_after_every_peer_that_it_knows_of_has_renewed_its_key():
+    with Simulation(CONFIG) as simulation:
+        upgrades = stage_release(simulation)
+        *others, absent = simulation.hosts
+        absent.lose_power()
+        for host in others:
+            host.renew_key()
+        commit_change(simulation, renewed=others)
+        upgrades.submit_order(simulation.operator.list_current_hosts()[0], RELEASE)
+        wait_for_switch(simulation, others)
+        simulation.wait_for_round(simulation.history.latest_round + 3)
+        absent.start()
+        wait_for_switch(simulation, [absent])
+        simulation.finish()
+
+
+def test_recovery_without_the_upgrade_still_suspends_the_majority_that_has_switched():
+    with Simulation(CONFIG) as simulation:
+        simulation.allow_several_histories()
+        upgrades = Upgrades(simulation, None)
+        upgrades.install_release(simulation.hosts, RELEASE)
+        simulation.start_all()
+        simulation.wait_for_round(1, simulation.hosts)
+        survivors, lost = simulation.hosts[:3], simulation.hosts[3:]
+        cut_id = simulation.partition(survivors, lost)
+        upgrades.submit_order(lost[0], RELEASE)
+        simulation.run_until(lambda: list_releases(lost) == {RELEASE}, 60, "the switch")
+        simulation.run_for(20)
+        recover_fleet(simulation, survivors[0])
+        assert list_releases(survivors) == {FIRST_RELEASE}
+        simulation.heal_partition(cut_id)
+        simulation.run_until(
+            lambda: all(host.get_status().suspension_reason for host in lost), 60, "the suspension"
+        )
+        wait_for_switch(simulation, survivors)
+
+
+def test_damaged_proof_does_not_keep_a_migrated_store_from_starting():
+    with Simulation(CONFIG) as simulation:
+        stage_release(simulation).submit_order(host := simulation.hosts[0], RELEASE)
+        wait_for_switch(simulation, simulation.hosts)
+        simulation.wait_for_round(simulation.history.latest_round + 1, simulation.hosts)
+        host.kill()
+        host.flip_bit(PROOF_PATH)
+        simulation.partition([host], simulation.hosts[1:])
+        host.start()
+        simulation.run_for(10)
+        assert host.installation.running == RELEASE
+
+
+def test_survey_reaches_boxes_that_cannot_be_dialled_and_names_those_of_another_wire_version():
+    with Simulation(CONFIG) as simulation:
+        upgrades = Upgrades(simulation, simulation.operator)
+        via, *_, hidden, late = simulation.hosts
+        simulation.network.dropped_dials = {(host.id, hidden.id) for host in simulation.hosts}
+        upgrades.install_release(simulation.hosts[:-1], RELEASE)
+        run_to_round(simulation, 1)
+
+        def collect_releases():
+            reports = simulation.call_peer(via, lambda peer: via.installation.survey.collect_reports())
+            return [(reports[host.id].release, reports[host.id].staged_releases) for host in (hidden, late)]
+
+        assert collect_releases() == [("1.0.0", ("1.1.0",)), ("1.0.0", ())]
+        upgrades.submit_order(via, RELEASE)
+        wait_for_switch(simulation, simulation.hosts[:-1])
+        simulation.run_for(20)
+        assert collect_releases() == [("1.1.0", ()), ("1.0.0", ())]
+        assert "release 1.1.0: not installed" in late.get_status().upgrade_error
+        upgrades.install_release([late], RELEASE)
+        wait_for_switch(simulation, [late])
+        simulation.finish()
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_upgrades_under_random_faults(seed):
+    result = run_seed(seed, (5, 7), fault_names=("upgrade_fleet", "stop_targets", "wipe_disks"))
+    assert result.violation is None
+    assert result.change_count
