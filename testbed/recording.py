@@ -48,10 +48,10 @@ class EventRecorder:
         self._write_event(SubmitEvent(time.monotonic(), base_round, training_seconds))
 
     async def run(self, peer: Peer) -> None:
-        round_number = -1
+        round_number, traffic = -1, peer.components.context.messenger.counters
         while True:
             await peer.wait_for_round(round_number + 1)
-            now, status, traffic = time.monotonic(), peer.get_status(), peer.get_traffic()
+            now, status = time.monotonic(), peer.get_status()
             assert status.round is not None and status.model_hash is not None
             round_number = status.round
             self._write_event(

@@ -81,7 +81,7 @@ def _restore_rounds(context: FaultContext) -> None:
     async def restore_round(host: Host, round_number: int) -> None:
         with suppress(UnavailableError):
             with suppress(PrunedError):
-                await host.peer.components.symbols.restorer.restore_round(round_number)
+                await host.peer.components.restorer.restore_round(round_number)
                 if round_number and not fleet.list_round_replicas(round_number):
                     return
             fleet.record_event("operator", f"has restored round {round_number} through {host}")

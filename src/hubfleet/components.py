@@ -11,7 +11,11 @@ from hubfleet.aggregation.vector_store import VectorStore
 from hubfleet.archive.archive import Archive
 from hubfleet.archive.history import History
 from hubfleet.archive.placement import ReplicaPlacement
-from hubfleet.archive.symbols import Symbols
+from hubfleet.archive.restoration import RoundRestorer
+from hubfleet.archive.symbol_counter import SymbolCounter
+from hubfleet.archive.symbol_keeper import SymbolKeeper
+from hubfleet.archive.symbol_store import SymbolStore
+from hubfleet.archive.symbol_transfer import SymbolTransfer
 from hubfleet.consensus.catch_up import StartupCatchUp
 from hubfleet.consensus.follower import Follower
 from hubfleet.consensus.state import DurableState
@@ -109,9 +113,15 @@ class PeerComponents:
             lambda: self.follower.quorum_time,
             lambda: state.space_error_count,
             self.is_coordinator_idle,
-            lambda round_number: self.symbols.keeper.is_pending(round_number),
+            lambda round_number: self.symbol_keeper.is_pending(round_number),
         )
-        self.symbols: Symbols = Symbols(context, store, disseminator, self.history, placement, archive)
+        files = SymbolStore(context, store)
+        transfer = SymbolTransfer(context, files, store, disseminator, self.history, placement)
+        self.symbol_keeper: SymbolKeeper = SymbolKeeper(
+            context, files, transfer, store, disseminator, archive
+        )
+        self.symbol_counter = SymbolCounter(context, files, self.symbol_keeper, store, self.history)
+        self.restorer = RoundRestorer(context, self.symbol_counter, transfer, self.history, archive)
 
         follower = Follower(context, links, records, detector)
         self.follower: Follower = follower

@@ -173,13 +173,3 @@ class ChangeView(msgspec.Struct, frozen=True, omit_defaults=True):
     round: int | None = None
     """The round whose record holds the change."""
     waiting_for: str | None = None
-
-
-class TrafficView(msgspec.Struct, frozen=True):
-    """Frame bytes since the process started, without TLS and TCP overhead."""
-
-    sent_bytes: int
-    received_bytes: int
-    sent_message_count: int
-    catch_up_served_bytes: int
-    """Bytes of committed models served to peers that were more than one round behind."""

@@ -38,15 +38,13 @@ def run_fleet(peer_count=11, spare_count=0, is_audited=True):
 
 
 def restore_round(simulation, via, round_number=1):
-    return simulation.call_peer(
-        via, lambda peer: peer.components.symbols.restorer.restore_round(round_number)
-    )
+    return simulation.call_peer(via, lambda peer: peer.components.restorer.restore_round(round_number))
 
 
 def measure_margin(simulation, round_number=1):
     via = next(host for host in simulation.hosts if host.is_running)
     return simulation.call_peer(
-        via, lambda peer: peer.components.symbols.counter.measure_margin(round_number)
+        via, lambda peer: peer.components.symbol_counter.measure_margin(round_number)
     ).margin
 
 

@@ -10,11 +10,7 @@ from prometheus_client.registry import Collector
 
 from hubfleet.aggregation.vector_store import VectorKind
 from hubfleet.api.monitoring.diagnosis import is_locked_out, list_absent_sites
-from hubfleet.api.monitoring.statistics import (
-    RoundEntry,
-    compute_down_times,
-    compute_site_statistics,
-)
+from hubfleet.api.monitoring.statistics import RoundEntry, compute_down_times, compute_site_statistics
 from hubfleet.ledger.round_report import RoundReport
 from hubfleet.peer.peer import Peer
 from hubfleet.runtime.tasks import get_time
@@ -110,7 +106,8 @@ class PeerMetrics(Collector):
             self._expiry_notice_time = get_time()
 
     def collect(self) -> Iterator[Metric]:
-        status, traffic = self._peer.get_status(), self._peer.get_traffic()
+        status, traffic = self._peer.get_status(), self._peer.components.context.messenger.counters
+        served_bytes = self._peer.components.disseminator.server.catch_up_served_bytes
         fingerprint = int(status.model_hash[:_FINGERPRINT_HEX_DIGITS], 16) if status.model_hash else None
         for name, description, value in (
             ("round", "The committed round on this disk. Absent while recovering.", status.round),
@@ -158,7 +155,7 @@ class PeerMetrics(Collector):
             ("sent_bytes", "Frame bytes sent to peers.", traffic.sent_bytes),
             ("received_bytes", "Frame bytes received from peers.", traffic.received_bytes),
             ("sent_messages", "Frames sent to peers.", traffic.sent_message_count),
-            ("catch_up_served_bytes", "Model bytes served for catch-up.", traffic.catch_up_served_bytes),
+            ("catch_up_served_bytes", "Model bytes served for catch-up.", served_bytes),
         ):
             yield CounterMetricFamily(f"hubfleet_{name}", description, count)
 

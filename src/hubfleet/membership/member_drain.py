@@ -133,7 +133,7 @@ class MemberDrain:
 
     async def _copy_rounds(self, roster: Roster) -> str | None:
         if not self._has_symbol_margin:
-            if round_count := await self._components.symbols.counter.prepare_removal(roster, self._skipped):
+            if round_count := await self._components.symbol_counter.prepare_removal(roster, self._skipped):
                 return f"{DRAIN_STEP} of erasure-code symbols: {round_count} rounds left"
             self._has_symbol_margin = True
         report = await self._rounds.advance(roster)

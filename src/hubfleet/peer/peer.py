@@ -47,7 +47,6 @@ from hubfleet.views import (
     RejectedUpdate,
     RoundView,
     StatusView,
-    TrafficView,
     UpdateView,
 )
 
@@ -137,8 +136,8 @@ class Peer:
             components.elevator,
             components.records,
             components.archive,
-            components.symbols.keeper,
-            components.symbols.restorer,
+            components.symbol_keeper,
+            components.restorer,
             components.follower,
             components.catch_up.quorum_read,
             components.voter,
@@ -295,13 +294,6 @@ class Peer:
         hubs, roster = self.components.elevator.current.hubs if self._is_started else {}, self._context.roster
         frequencies = [HubFrequency(roster.get_name(hub), frequency) for hub, frequency in hubs.items()]
         return OverlayView(roster.list_names(self.components.links.get_peer_ids()), frequencies)
-
-    def get_traffic(self) -> TrafficView:
-        counters = self._context.messenger.counters
-        served_bytes = self.components.disseminator.server.catch_up_served_bytes
-        return TrafficView(
-            counters.sent_bytes, counters.received_bytes, counters.sent_message_count, served_bytes
-        )
 
     async def wait_for_start(self) -> None:
         """Return once the store is open, whether or not a quorum answers. Raises UnavailableError."""

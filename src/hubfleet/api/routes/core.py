@@ -113,13 +113,13 @@ class Routes:
         async with self._verification_slots.acquire(request):
             await self._peer.check_committed(round_number := _parse_round(request))
             return create_json_response(
-                await self._peer.components.symbols.counter.measure_margin(round_number)
+                await self._peer.components.symbol_counter.measure_margin(round_number)
             )
 
     async def restore_round(self, request: web.Request) -> web.Response:
         async with self._fetch_slots.acquire(request):
             await self._peer.check_committed(round_number := _parse_round(request))
-            is_restored = await self._peer.components.symbols.restorer.restore_round(round_number)
+            is_restored = await self._peer.components.restorer.restore_round(round_number)
             return create_json_response(Restoration(is_restored))
 
     async def get_model(self, request: web.Request) -> web.StreamResponse:
