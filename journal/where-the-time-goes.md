@@ -63,7 +63,7 @@ Rounds 1 and 2 took 28.6 and 27.7 s. Round 8 (26.4 s) was profiled. In round 9 (
 
 | seconds | cause | evidence |
 | --- | --- | --- |
-| 5.2 | The tail of the collection, from 90% of the batches to the last | Of the 18 sites among each round's last four batches, 14 had 100 Mbit/s or more, and 10 had a hub |
+| 5.2 | The tail of the collection, from 90% of the batches to the last | Of the 18 sites among each round's last four batches, 14 had 100 Mbit/s or more, and 9 had a hub |
 | | A hub that is also a relay | With a hub as the first replica, 35 of 124 acknowledgements waited over 4 s without computing (p90 13.6 s). With another peer of the same machine, 22 of 16,642 did (p90 7.0 s), and with one of another machine 70 of 3,039 |
 | | Relay levels in series | In sites of 63 to 87 boxes, up to 9 s passed from the last acknowledgement to the root's batch |
 | 3.9 | From the hand-in to the acknowledgement | 0.8 s of CPU per box, on 4 boxes per core at once, beside the write of the stable path |
