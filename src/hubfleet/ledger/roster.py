@@ -109,10 +109,10 @@ class Settings(msgspec.Struct, frozen=True):
     keep_rounds: int | msgspec.UnsetType = msgspec.UNSET
     """Only this many of the newest rounds keep their models. Unset means all."""
     keep_every: int | msgspec.UnsetType = msgspec.UNSET
+    """The multiples of this number keep their models despite keep_rounds."""
     server_learning_rate: float | msgspec.UnsetType = msgspec.UNSET
     server_momentum: float | msgspec.UnsetType = msgspec.UNSET
     """Unset means 1 and 0. Try 0.9 with SGD on the boxes; with Adam it gains nothing (journal/server-momentum.md)."""
-    """The multiples of this number keep their models despite keep_rounds."""
 
     def list_expiries(self, latest_round: int) -> tuple[Expiry, ...]:
         if not self.keep_rounds:
