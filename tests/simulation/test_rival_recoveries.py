@@ -6,6 +6,7 @@ from hubfleet.errors import ConflictError
 from hubfleet.ledger.epoch import FIRST_EPOCH
 from hubfleet.provisioning.admin_record import AdminRecord
 from hubfleet.provisioning.recovery import RecoveryDraft
+from hubfleet.recovery import participant
 from tests.simulation.test_membership import commit_change, run_rounds
 from tests.simulation.test_recovery import (
     collect_status,
@@ -166,6 +167,27 @@ def test_mistaken_recovery_of_a_cut_off_minority_is_undone_without_loss(
             assert view.state == "committed"
         view = simulation.call_peer(majority[0], lambda peer: peer.get_round(majority[0].ledger.round))
         assert view.updates
+
+
+def test_link_to_a_peer_of_the_abandoned_history_does_not_refuse_the_correction(monkeypatch):
+    """A survivor's dial counts as a link until the denial arrives."""
+    with open_simulation(3, 5) as simulation:
+        minority, majority = simulation.hosts[:3], simulation.hosts[3:]
+        allow_several_histories(simulation)
+        simulation.partition(minority, majority)
+        simulation.run_for(30.0)
+        wait_for_rounds(simulation, minority, recover_fleet(simulation, minority[0]).parent.round + 1)
+        simulation.heal_all()
+        wait_until_suspended(simulation, majority)
+        restart_wiped_member(simulation, majority[-1], simulation.hosts)
+        report_type = participant.StoreReport
+        monkeypatch.setattr(
+            participant,
+            "StoreReport",
+            lambda neighbours, **fields: report_type(neighbours=(*neighbours, minority[0].id), **fields),
+        )
+
+        correct_recovery(simulation, majority)
 
 
 def test_member_that_is_frozen_on_a_branch_which_locked_out_the_fleet_rejoins_after_one_more_command():

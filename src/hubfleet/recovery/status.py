@@ -93,16 +93,16 @@ async def collect_recovery_status(
     frozen_epoch = order.epoch if order else None
     plan = create_plan(reports, ledger, frozen_epoch, fork)
     if not ledger.roster.is_quorum(make_bitmap(plan.survivors if own else plan.intact)):
-        await _check_absent_peers(components, replies, request, start_time)
-        abandoned = set(fork.unreachable if fork else ())
         # This needs --abandon-newer-history, and a quorum removes nobody, so that history's peers may be running.
         is_correction = context.installed_epoch > ledger.epoch and ledger.roster.is_quorum(
             make_bitmap(replies)
         )
-        if is_correction:
-            epochs = context.messenger.admission.required_epochs
-            abandoned.update(peer_id for peer_id, epoch in epochs.items() if epoch >= context.installed_epoch)
-        check_all_running_answered(context, unanswered - abandoned)
+        epochs = context.messenger.admission.required_epochs if is_correction else {}
+        abandoned = {peer_id for peer_id, epoch in epochs.items() if epoch >= context.installed_epoch}
+        await _check_absent_peers(components, replies, abandoned, request, start_time)
+        check_all_running_answered(
+            context, unanswered.difference(abandoned, fork.unreachable if fork else ())
+        )
         if not (own or is_correction):
             check_roster_is_current(context)
     received = await _call_survivor(
@@ -155,29 +155,35 @@ async def _collect_reports(
 
 
 async def _check_absent_peers(
-    components: PeerComponents, reports: dict[int, StoreReport], request: ReportStore, start_time: float
+    components: PeerComponents,
+    reports: dict[int, StoreReport],
+    abandoned: set[int],
+    request: ReportStore,
+    start_time: float,
 ) -> None:
-    """Raise ConflictError if a member without a report is running, since the recovery would remove it."""
-    if _describe_running_peers(components, reports):
+    """Raise ConflictError if a member outside reports and abandoned is running, since the recovery would remove it."""
+    if _describe_running_peers(components, reports, abandoned):
         # By then, the links and the promises of a peer that stopped before start_time have timed out.
         # A survivor that answered late may have just forwarded an old heartbeat, which counts as quorum contact.
         failure_timeout = components.context.settings.failure_timeout
         await asyncio.sleep(max(2 * failure_timeout, start_time + 3 * failure_timeout - get_time()))
         reports = reports | (await _collect_reports(components, reports, request))[0]
-        if evidence := _describe_running_peers(components, reports):
+        if evidence := _describe_running_peers(components, reports, abandoned):
             raise ConflictError(
                 f"{evidence}, so a recovery would lock out running peers; "
                 "run the command through a peer that can dial all of them"
             )
 
 
-def _describe_running_peers(components: PeerComponents, reports: dict[int, StoreReport]) -> str | None:
+def _describe_running_peers(
+    components: PeerComponents, reports: dict[int, StoreReport], abandoned: set[int]
+) -> str | None:
     """Return the evidence, if any, that members without a report are running."""
     roster = components.context.roster
     if components.follower.has_quorum_contact() and not roster.is_quorum(make_bitmap(reports)):
         return f"this peer hears a quorum through other peers, but only {len(reports)} members answered it"
     neighbours = {peer_id for report in reports.values() for peer_id in report.neighbours}
-    names = sorted(roster.list_names(neighbours.intersection(roster.by_id).difference(reports)))
+    names = sorted(roster.list_names(neighbours.intersection(roster.by_id).difference(reports, abandoned)))
     return f"survivors have links to {format_list(names)}, which did not answer this peer" if names else None
 
 
