@@ -157,7 +157,6 @@ def test_interrupted_run_leaves_no_process(tmp_path: Path, signal_number: int) -
 
 
 @pytest.mark.usefixtures("require_namespaces")
-@pytest.mark.xfail(raises=AssertionError, reason="fails in some runs; listed in docs/known-issues.md")
 def test_upload_finishes_although_its_queue_outlasts_the_request_timeout() -> None:
     """At 128 kbit/s, the lowest supported rate, the modem's queue of 32 frames takes 3 s."""
     overrides = "fleet.rate_scale=0.854", "settings.heartbeat_interval=1", "deadlines.catch_up=600"

@@ -107,25 +107,23 @@ class ReplicaClient:
             return []
 
     async def _wait_for_failure(self, replica: int) -> int:
-        """Return replica once a new plan excludes it but not this peer, or once it misses its pings as a relay."""
+        """Return replica once it misses its pings in this site, or once a new plan excludes it in another site.
+
+        A plan also excludes a hub for its site's slow link, which any other route from that site would share.
+        """
         context, current_plan = self._context, self._current_plan
 
         def is_excluded() -> bool:
             excluded_peers = current_plan.plan.excluded_peers if current_plan.plan else 0
             return has_bit(excluded_peers, replica) and not has_bit(excluded_peers, context.peer_id)
 
-        async def wait_for_exclusion() -> None:
-            await current_plan.changed.wait_until(lambda: not is_excluded())
-            await current_plan.changed.wait_until(is_excluded)
-            for partial_copies in self._transfers.partial_copies.values():
-                partial_copies.pop(replica, None)
-
-        monitors = [wait_for_exclusion()]
         if context.is_in_site(replica):
-            monitors.append(
-                self._detector.wait_for_relay_failure(replica, self._transfers.estimate_wan_seconds)
-            )
-        await run_until_first(*monitors)
+            await self._detector.wait_for_relay_failure(replica, self._transfers.estimate_wan_seconds)
+            return replica
+        await current_plan.changed.wait_until(lambda: not is_excluded())
+        await current_plan.changed.wait_until(is_excluded)
+        for partial_copies in self._transfers.partial_copies.values():
+            partial_copies.pop(replica, None)
         return replica
 
     async def _check_rounds(self, monitor: StallMonitor, replica: int) -> NoReturn:
