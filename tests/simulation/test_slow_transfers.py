@@ -96,7 +96,6 @@ def test_upload_resumes_after_each_outage(site_size, outage_seconds):
     run_upload_with_outages(site_size, outage_seconds, training_time=0.5)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="listed in docs/known-issues.md")
 def test_site_whose_uplink_collapses_needs_only_one_upload():
     run_upload_with_outages(2, 12.0, training_time=3.0)
 

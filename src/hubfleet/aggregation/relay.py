@@ -48,6 +48,7 @@ class _Output:
     after: "list[_Output]"
     """Outputs of smaller updates, which were separated from this one and go first."""
     task: "asyncio.Task[None] | None" = None
+    upload: Upload | None = None
     is_delivered: bool = False
 
 
@@ -154,7 +155,11 @@ class Relay:
             self._unsummable -= invalid
             self._admitted = {key: entry for key, entry in self._admitted.items() if entry not in invalid}
         for output in list(self._outputs):
-            if not invalid.isdisjoint(output.inputs) or self._must_split(output):
+            if (
+                not invalid.isdisjoint(output.inputs)
+                or self._must_split(output)
+                or self._should_merge(output)
+            ):
                 self._outputs.remove(output)
                 assert output.task is not None
                 output.task.cancel()
@@ -164,6 +169,18 @@ class Relay:
         is_sum_in_transit = len(output.inputs) > 1 and not output.is_delivered
         return is_sum_in_transit and any(
             not self._separated.isdisjoint(entry.manifest.keys) for entry in output.inputs
+        )
+
+    def _should_merge(self, output: _Output) -> bool:
+        """Return whether one new batch of output and the waiting inputs gives their updates a lower mean delay."""
+        if output.is_delivered or not output.upload or not output.upload.has_missed_round:
+            return False
+        inputs = output.inputs + self._list_waiting(output.group)
+        sent_count, total_count = (
+            sum(len(item.manifest.updates) for item in items) for items in (output.inputs, inputs)
+        )
+        return (
+            output.upload.remaining_share * total_count > sent_count and len(self._group_inputs(inputs)) == 1
         )
 
     def _is_own_update(self, entry: Entry) -> bool:
@@ -182,9 +199,10 @@ class Relay:
     def _get_group(self, entry: Entry) -> Group:
         return entry.manifest.base_round, self._context.is_in_site(entry.manifest.updates[0].peer)
 
-    def _list_waiting(self) -> list[Entry]:
+    def _list_waiting(self, group: Group | None = None) -> list[Entry]:
         batched = {entry for output in self._outputs for entry in output.inputs}
-        return [entry for entry in dict.fromkeys(self._admitted.values()) if entry not in batched]
+        waiting = (entry for entry in dict.fromkeys(self._admitted.values()) if entry not in batched)
+        return [entry for entry in waiting if group in (None, self._get_group(entry))]
 
     def _is_root(self, group: Group) -> bool:
         return not group[1] or not self._routes.get_tree(group[0]).list_upstream(self._routes.get_skipped())
@@ -212,9 +230,8 @@ class Relay:
             lambda: all(output.is_delivered for output in self._outputs if output.group == group)
         )
         del self._batching[group]
-        inputs = [entry for entry in self._list_waiting() if self._get_group(entry) == group]
         earlier: list[_Output] = []
-        for selected in self._group_inputs(inputs):
+        for selected in self._group_inputs(self._list_waiting(group)):
             output = _Output(group, selected, list(earlier))
             self._outputs.append(output)
             output.task = self._context.tasks.spawn(self._run_output(output, is_root))
@@ -308,9 +325,8 @@ class Relay:
             )
             on_delivered()
         if is_root:
-            return await Upload(
-                self._context, self._current_plan, self._transfers, self._detector, vector
-            ).run(on_delivered)
+            output.upload = Upload(self._context, self._current_plan, self._transfers, self._detector, vector)
+            return await output.upload.run(on_delivered)
         # When nobody is left upstream, this peer is the root, and waits for the whole site instead.
         while upstream := self._routes.get_tree(group[0]).list_upstream(self._routes.get_skipped()):
             if conflicts := await self._replica_client.keep_vector(

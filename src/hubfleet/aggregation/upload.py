@@ -64,7 +64,8 @@ class Upload:
         self._vector = vector
         self._shard_owners: list[int] = []
         """The shard owner of each chunk."""
-        self._unconfirmed: set[int] = set()
+        self._start_round = context.ledger.round
+        self._unconfirmed = set(transfers.chunk_layout.chunks)
         self._senders: dict[int, tuple[asyncio.Task[None], Progress]] = {}
         """For each shard owner, the task that sends its chunks."""
         self._reported_hubs: set[tuple[int, int]] = set()
@@ -78,6 +79,14 @@ class Upload:
         self._last_submission: tuple[Submit, int, float] | None = None
         """With its round, and the time at which the shard owners had confirmed every chunk."""
         self._changed = Signal()
+
+    @property
+    def has_missed_round(self) -> bool:
+        return self._context.ledger.round > self._start_round
+
+    @property
+    def remaining_share(self) -> float:
+        return len(self._unconfirmed) / len(self._transfers.chunk_layout.chunks)
 
     async def run(self, on_delivered: Callable[[], None]) -> list[UpdateKey]:
         """Submit under every plan until cancelled, or return the keys that another batch has taken.
