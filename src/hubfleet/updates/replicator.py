@@ -107,7 +107,7 @@ class UpdateReplicator:
                     del relays[0]  # Its suspicion would end during the next search for another site.
             if not is_kept:
                 await asyncio.sleep(
-                    context.heartbeat_interval / 100 if replicas else context.heartbeat_interval / 4
+                    context.heartbeat_interval / (4 if have_all_failed or not replicas else 100)
                 )
             elif entry.pending_rewrite:  # ReplicaRepair makes a further copy once the offers have stopped.
                 await asyncio.sleep(context.settings.failure_timeout + context.heartbeat_interval)
