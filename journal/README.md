@@ -109,6 +109,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A large sample count below the limit cost its site a second upload](needless-second-upload.md)
 - [A linked peer that could not dial got no model](linked-peer-cannot-dial.md)
 - [A short outage multiplied a slow site's uploads](outage-multiplied-uploads.md)
+- [A slow site sent an update twice, or left its uplink idle](one-batch-on-a-slow-uplink.md)
 - [An upload that kept progressing timed out and restarted](upload-timed-out-while-progressing.md)
 - [An uploaded batch missed round after round](uploaded-batch-missed-rounds.md)
 - [Control traffic](control-traffic.md)

@@ -89,7 +89,4 @@ for free: a shard is overdue at three times their median duration, plus two susp
 ## A neighbour that a plan excludes
 Since 551a09ef, a box leaves its replica in the site as soon as a plan excludes that peer. A plan also excludes a hub for its site's slow link, and the box then copies its update to another site, beside the site's batch.
 At 128 kbit/s, `very-slow-site` missed its 420 s in 2 of 8 runs, where one upload takes about 250 s. It passed 3 of 3 on 5f84146.
-
-Tried, and not merged yet: `ReplicaClient._wait_for_failure` waits only for the pings of a replica in the site, and for an exclusion only if the replica is in another site. Then 10 of 10 runs passed, which is too few to exclude another cause.
-Of the simulation tests, 1,694 passed and one failed: in `test_mistaken_recovery_of_a_cut_off_minority_is_undone_without_loss[6-True-True]`, `recover` refused because a linked peer did not answer. That is not diagnosed.
-The change also moves the draws of the seed in `test_rejection_reason.py`, which then no longer shows its bug.
+[The fix](one-batch-on-a-slow-uplink.md) leaves a replica in the site only if it misses its pings.

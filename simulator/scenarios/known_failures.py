@@ -4,8 +4,6 @@ KNOWN_FAILURES: frozenset[str] = frozenset(
     {
         "capacity/sweep-100-percent",
         "capacity/sweep-100-percent-client-loops",
-        "compact/coordinator-uplink-1.5-mbit-in-mid-spread",
         "failover/H3-hubs-receive-only-heartbeats",
-        "slow-links/slow-site-stated-rate-too-low",
     }
 )

@@ -43,11 +43,9 @@ SEEDS_BY_PATTERN = {
     "slow-links/uplink-1.5-mbit-in-mid-spread-sites-of-6": [4, 714],
 }
 FAILING_RUNS = {
-    ("slow-links/slow-site-stated-rate-as-fast-as-others", 1),
     ("slow-links/slow-site-stated-rate-true", 3),
     ("capacity/sweep-50-percent", 7),
     ("capacity/sweep-70-percent", 7),
-    ("slow-links/coordinator-at-128-kbit-in-20-s-rounds", 3),
 }
 IS_OPEN_BUG = pytest.mark.xfail(raises=AssertionError, reason="listed in docs/known-issues.md")
 RUNS = [

@@ -57,11 +57,18 @@ class BatchBarrier:
         self._detector = detector
         context.messenger.serve(IsContributing, self._serve_probe)
 
-    def has_uplink_room(self, pending_rounds: list[int]) -> bool:
-        """Return whether a training may start beside the own updates of pending_rounds, without delaying an upload."""
-        transfers = self._transfers
-        seconds = max(transfers.get_stated_seconds(), transfers.estimate_site_seconds())
-        return len(pending_rounds) <= (1 if seconds < self._context.settings.round_period else 0)
+    def estimate_training_interval(self, pending_rounds: list[int]) -> float:
+        """Return the least time between two starts of the trainer, beside its updates of pending_rounds."""
+        transfers, settings = self._transfers, self._context.settings
+        uploaded_round, seconds = transfers.site_upload or (0, 0.0)
+        if len(pending_rounds) != 1:
+            return math.inf if pending_rounds else 0.0
+        if max(transfers.get_stated_seconds(), seconds) < settings.round_period:
+            return 0.0
+        # No round waits for such an upload. The site's peers hear of its end at different times, and must train on
+        # one base round, so they all start by the duration of an earlier upload.
+        is_predicted = seconds > settings.collect_timeout and uploaded_round < pending_rounds[0]
+        return seconds if is_predicted else math.inf
 
     def estimate_lead_seconds(self) -> float:
         """Return how long before the opening an own update must be acknowledged. An early close has no effect."""

@@ -584,8 +584,11 @@ class Peer:
             (context.peer_id, base_round)
         )
         barrier = self.components.batch_barrier
-        if is_submitted or not barrier.has_uplink_room(pending_rounds) or context.roster.is_paused:
+        interval = barrier.estimate_training_interval(pending_rounds)
+        if is_submitted or interval == math.inf or context.roster.is_paused:
             return math.inf
+        if (delay := self.schedule.start_time + interval - get_time()) > 0:
+            return delay
         lead_seconds = self.schedule.estimate_lead_seconds(settings) + barrier.estimate_lead_seconds()
         if lead_seconds >= settings.round_period:
             return 0.0

@@ -23,15 +23,15 @@ class TrainingSchedule:
         """From the start of each recent training to the acknowledgement of its update."""
         self._base_round = -1
         """Of the latest training."""
-        self._start_time = -math.inf
+        self.start_time = -math.inf
         self._is_measuring = False
 
     def record_start(self, base_round: int, now: float) -> None:
-        self._base_round, self._start_time, self._is_measuring = base_round, now, True
+        self._base_round, self.start_time, self._is_measuring = base_round, now, True
 
     def record_acknowledgement(self, base_round: int, now: float) -> None:
         if self._is_measuring and base_round == self._base_round:
-            self.durations.append(now - self._start_time)
+            self.durations.append(now - self.start_time)
             self._is_measuring = False
 
     def _estimate_durations(self) -> tuple[float, float]:
@@ -52,6 +52,6 @@ class TrainingSchedule:
         median_seconds, long_seconds = self._estimate_durations()
         return (
             base_round == self._base_round
-            and now < self._start_time + SPREAD_FACTOR * long_seconds
-            and self._start_time + median_seconds < deadline
+            and now < self.start_time + SPREAD_FACTOR * long_seconds
+            and self.start_time + median_seconds < deadline
         )
