@@ -23,7 +23,7 @@ from testbed.machines.runner import run_share
 from testbed.machines.tables import format_breakdown
 from testbed.scenario import Scenario, read_scenario
 
-_COLUMNS = ("name", "site", "address", "api_address", "uplink_mbit", "downlink_mbit")
+_COLUMNS = ("name", "site", "address", "api_address", "uplink_mbit", "downlink_mbit", "outbound_only")
 
 InventoryOption = Annotated[Path, typer.Option(help="The inventory of the whole fleet.")]
 HostOption = Annotated[str, typer.Option(help="This machine's host, as the inventory's addresses spell it.")]

@@ -72,6 +72,7 @@ def merge_records(
 ) -> History:
     """Return the history without its conditions and faults, which conditions.add_faults derives."""
     history = History({row.name: row.site for row in rows}, scenario.settings.max_staleness)
+    history.outbound_only_sites = frozenset(row.site for row in rows if row.outbound_only)
     history.errors += [event.description for event in iterate_events(records, PeerExited)]
     for collection in (record.collection for record in records):
         history.violations += collection.violations

@@ -52,7 +52,11 @@ def build_inventory(
             for name in names[start : start + part_size]:
                 peer_counts[host] += 1
                 addresses = f"{host}:{next(ports)}", f"{LOOPBACK_HOST}:{next(ports)}"
-                rows.append(InventoryRow(name, site.name, *addresses, site.uplink_mbit, site.downlink_mbit))
+                rates, is_outbound_only = (
+                    (site.uplink_mbit, site.downlink_mbit),
+                    site.is_outbound_only or None,
+                )
+                rows.append(InventoryRow(name, site.name, *addresses, *rates, outbound_only=is_outbound_only))
     if (used_count := sum(map(bool, peer_counts.values()))) < len(hosts):
         raise ConfigurationError(f"the sites fill only {used_count} of the {len(hosts)} hosts")
     return rows

@@ -296,6 +296,15 @@ def test_inventory_keeps_each_site_in_one_group_of_hosts() -> None:
         build_inventory(scenario, hosts, 8000, group_size=2)
 
 
+def test_inventory_marks_the_sites_behind_nat_as_outbound_only() -> None:
+    scenario = read_scenario(SCENARIO_DIRECTORY / "main-1000.toml", ["fleet.nat_max_uplink_mbit=15"])
+
+    rows = build_inventory(scenario, HOSTS, 8000)
+
+    assert {row.uplink_mbit for row in rows if row.outbound_only} == {10, 15}
+    assert {row.uplink_mbit for row in rows if not row.outbound_only} == {100, 500}
+
+
 @pytest.mark.parametrize(("name", "message"), [("small", "load.kind"), ("f3-sites-1000", "faults.0")])
 def test_scenario_that_needs_central_control_is_refused(name: str, message: str) -> None:
     with pytest.raises(ConfigurationError, match=message):
