@@ -140,6 +140,18 @@ def test_outage_keeps_its_start_across_restarts_of_the_fleet_and_ends_with_the_r
         assert fleet.fetch_health(observer).down_since == {second.name: down_since[second.name]}
 
 
+def test_restarted_minority_lists_the_sites_from_the_records_that_it_has():
+    with run_fleet(5, 5, 1) as fleet:
+        fleet.simulation.wait_for_round(30, fleet.hosts)
+        stop_time = get_unix_time(fleet.hosts[-1])
+        (host,) = fleet.boot_site_alone("s2")
+
+        sites = fetch_sites(fleet, host, 30)
+
+        assert 0 < sites["s0"].round_count < 30 and sites["s0"].included_share == 1
+        assert list(sites["s0"].down_since.values()) == pytest.approx([stop_time] * 5, abs=15, rel=0)
+
+
 def test_wan_bytes_of_a_site_are_those_that_its_peers_sent_to_other_sites(monkeypatch):
     monkeypatch.setattr("hubfleet.api.monitoring.site_traffic.CHILD_COUNT", 2)
     send_frame, sent_bytes = Channel.send_frame, Counter()

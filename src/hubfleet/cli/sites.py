@@ -8,7 +8,7 @@ import typer
 
 from hubfleet.api.client.probing_client import ProbingClient
 from hubfleet.api.monitoring.views import DEFAULT_SITE_ROUND_COUNT, MAX_SITE_ROUND_COUNT, SiteView
-from hubfleet.cli.common import JsonOption, PeerDirectoryOption, print_json, print_table
+from hubfleet.cli.common import JsonOption, PeerDirectoryOption, print_diagnostic, print_json, print_table
 from hubfleet.cli.status import describe_outages
 
 _COLUMNS = {
@@ -33,6 +33,8 @@ def list_sites(
 ) -> None:
     """Show each site's included share, arrival times, WAN bytes and mean metrics over the last rounds."""
     sites = ProbingClient.from_peer_directory(peer_directory).list_sites(last)
+    if sites[0].round_count < last:
+        print_diagnostic(f"note: the figures cover {sites[0].round_count} of the last {last} rounds")
     if as_json:
         for site in sites:
             print_json(site)

@@ -25,10 +25,8 @@ def describe_outages(down_since: Mapping[str, float]) -> str | None:
     groups: dict[float, list[str]] = {}
     for name, unix_time in sorted(down_since.items(), key=lambda item: item[::-1]):
         groups.setdefault(unix_time, []).append(name)
-    return (
-        format_list([f"{format_list(names)} since {format_time(item)}" for item, names in groups.items()])
-        or None
-    )
+    texts = [f"{format_list(names, 3)} since {format_time(item)}" for item, names in groups.items()]
+    return "; ".join(texts[:3] + ["see `hubfleet sites --json` for more"] * (len(texts) > 3)) or None
 
 
 def show_status(

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 
 from hubfleet.aggregation.vector_store import VectorKind
 from hubfleet.api.monitoring.diagnosis import RECENT_UPDATE_ROUND_COUNT, Observation, diagnose_fleet
@@ -16,8 +17,6 @@ from hubfleet.consensus.messages import Condition
 from hubfleet.errors import HubfleetError, UnavailableError
 from hubfleet.peer.peer import Peer
 from hubfleet.runtime.tasks import get_time, run_concurrently
-
-FETCH_WIDTH = 8
 
 
 class FleetMonitor:
@@ -64,14 +63,13 @@ class FleetMonitor:
         return self._round_log.get_times(entry, child)
 
     async def fetch_sites(self, round_count: int) -> list[SiteView]:
-        """Raises UnavailableError if a record of the last round_count rounds cannot be read."""
+        """Raises UnavailableError until the store is open."""
         await self._peer.check_committed(0)
-        ledger, entries = self._context.ledger, []
-        rounds = range(max(1, ledger.round - round_count, ledger.roster.pruned_round_count), ledger.round + 1)
-        for start in range(0, len(rounds), FETCH_WIDTH):
-            numbers = rounds[start : start + FETCH_WIDTH]
-            entries += await run_concurrently([self._round_log.fetch_entry(item) for item in numbers])
-        return list_sites(await self._observe_fleet(), self._round_log.summarize_sites(entries, round_count))
+        round_log, latest_round = self._round_log, self._context.ledger.round
+        entries = await round_log.fetch_entries(range(latest_round, 0, -1)[: round_count + 1])
+        observation = await self._observe_fleet()
+        summarize = partial(round_log.summarize_sites, observation.ledger.roster, entries, round_count)
+        return list_sites(observation, await self._context.disk.run(summarize))  # 2 ms of CPU for each round.
 
     async def fetch_overview(self) -> Overview:
         self._round_log.start_backfill()

@@ -37,10 +37,11 @@ def build_overview(observation: Observation, round_log: RoundLog, held_keys: Ite
         health=diagnose_fleet(observation),
         committed_round=ledger.round,
         commit_age_seconds=round_log.get_commit_age(),
-        round_period=ledger.roster.settings.round_period,
         rounds=round_log.list_summaries(),
         hubs=[HubView(name, sites_by_name.get(name, ""), name == status.coordinator) for name in status.hubs],
-        sites=list_sites(observation, round_log.summarize_sites(entries, DEFAULT_SITE_ROUND_COUNT)),
+        sites=list_sites(
+            observation, round_log.summarize_sites(ledger.roster, entries, DEFAULT_SITE_ROUND_COUNT)
+        ),
         update_issues=_describe_deferrals(observation, deferred_keys[:MAX_ISSUE_COUNT]) + rejections,
         deferred_update_count=len(deferred_keys),
         rejected_update_count=sum(entry.summary.rejected_update_count for entry in recent_rounds),

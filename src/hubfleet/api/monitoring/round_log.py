@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections.abc import Sequence
 
 import msgspec
 
@@ -9,12 +10,14 @@ from hubfleet.api.monitoring.statistics import RoundEntry, compute_site_statisti
 from hubfleet.api.monitoring.views import RoundSummary, RoundTimes, SiteStatistics
 from hubfleet.components import PeerComponents
 from hubfleet.errors import HubfleetError
+from hubfleet.ledger.roster import Roster
 from hubfleet.ledger.round_report import RoundReport
-from hubfleet.runtime.tasks import get_time
+from hubfleet.runtime.tasks import get_time, run_concurrently
 
 RECENT_ROUND_COUNT = 48
 MAX_SAMPLED_ROUND_COUNT = 64
 FETCH_RETRY_SECONDS = 300.0
+FETCH_WIDTH = 4
 
 
 def select_rounds(latest_round: int) -> list[int]:
@@ -40,7 +43,7 @@ class RoundLog:
         self._retry_times: dict[int, float] = {}
         self._site_statistics: tuple[object, list[SiteStatistics]] = None, []
         """The key and the result of the latest summarize_sites."""
-        self._backfill: asyncio.Task[None] | None = None
+        self._backfill: asyncio.Task[list[RoundEntry]] | None = None
         components.context.ledger_changed.subscribe(self._on_ledger_changed)
 
     def get_commit_age(self) -> float | None:
@@ -70,16 +73,20 @@ class RoundLog:
             seconds = value / 1000
         return entry.compute_times(seconds)
 
-    def summarize_sites(self, entries: list[RoundEntry], round_count: int) -> list[SiteStatistics]:
+    def summarize_sites(
+        self, roster: Roster, entries: list[RoundEntry], round_count: int
+    ) -> list[SiteStatistics]:
         """entries has the last round_count rounds, and the one before them, from which the WAN bytes count."""
-        rounds, roster = [entry.summary.round for entry in entries], self._context.roster
-        if self._site_statistics[0] != (key := (rounds, round_count, roster.version)):
+        rounds, (key, results) = [entry.summary.round for entry in entries], self._site_statistics
+        if key != (rounds, round_count, roster.version):
             earlier_round = max(rounds, default=0) - round_count
-            reports = (RoundReport.decode(entry.encoded_report) for entry in entries if earlier_round > 0)
+            is_complete = earlier_round <= 0 and rounds[:1] == [1]
+            reports = (RoundReport.decode(entry.encoded_report) for entry in entries if not is_complete)
             earlier = next((report for report in reports if report.sites), RoundReport())
             window = [entry for entry in entries if entry.summary.round > earlier_round]
-            self._site_statistics = key, compute_site_statistics(roster, window, earlier, roster.by_site)
-        return self._site_statistics[1]
+            results = compute_site_statistics(roster, window, earlier, roster.by_site)
+            self._site_statistics = (rounds, round_count, roster.version), results
+        return results
 
     async def fetch_entry(self, round_number: int) -> RoundEntry:
         """Raises PrunedError or UnavailableError."""
@@ -90,20 +97,30 @@ class RoundLog:
             self._entries[round_number] = entry
         return entry
 
+    async def fetch_entries(self, rounds: Sequence[int]) -> list[RoundEntry]:
+        """Return those of rounds that can be read. Each search may take a timeout, so a failure ends them."""
+        components, entries, pending = self._components, [], iter(rounds)
+        may_search = components.follower.has_quorum_contact() or components.catch_up.is_quorum_read_recent()
+
+        async def fetch_pending() -> None:
+            nonlocal may_search
+            for number in pending:
+                is_due = may_search and self._retry_times.get(number, -math.inf) <= get_time()
+                is_listed = number >= self._context.roster.pruned_round_count
+                if is_listed and (is_due or number in self._entries or components.store.has_record(number)):
+                    try:
+                        entries.append(await self.fetch_entry(number))
+                    except HubfleetError:
+                        may_search, self._retry_times[number] = False, get_time() + FETCH_RETRY_SECONDS
+
+        await run_concurrently([fetch_pending() for _ in range(FETCH_WIDTH)])
+        return sorted(entries, key=lambda entry: entry.summary.round)
+
     def start_backfill(self, round_count: int | None = None) -> None:
         if self._backfill is None or self._backfill.done():
-            self._backfill = self._context.tasks.spawn(self._fetch_missing(round_count))
-
-    async def _fetch_missing(self, round_count: int | None) -> None:
-        follower, store = self._components.follower, self._components.store
-        for number in select_rounds(self._round)[:round_count]:
-            is_due = self._retry_times.get(number, -math.inf) <= get_time()
-            if is_due and (follower.has_quorum_contact() or store.has_record(number)):
-                try:
-                    await self.fetch_entry(number)
-                except HubfleetError:
-                    self._retry_times[number] = get_time() + FETCH_RETRY_SECONDS
-                    return
+            self._backfill = self._context.tasks.spawn(
+                self.fetch_entries(select_rounds(self._round)[:round_count])
+            )
 
     def _on_ledger_changed(self) -> None:
         ledger = self._context.ledger

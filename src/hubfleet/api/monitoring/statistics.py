@@ -6,10 +6,10 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from struct import iter_unpack
 from typing import Self
 
 import msgspec
-import numpy as np
 
 from hubfleet.api.monitoring.views import RoundSummary, RoundTimes, SiteStatistics
 from hubfleet.ledger.bitmap import list_bits, make_bitmap
@@ -83,38 +83,39 @@ def compute_site_statistics(
     roster: Roster, entries: Sequence[RoundEntry], earlier: RoundReport, sites: Iterable[str]
 ) -> list[SiteStatistics]:
     """entries is ascending. The WAN bytes count from the totals of earlier."""
-    reports = [RoundReport.decode(entry.encoded_report) for entry in entries]
+    arrivals: dict[str, list[float]] = {site: [] for site in sorted(sites)}
+    values: dict[str, defaultdict[str, list[float]]] = {site: defaultdict(list) for site in arrivals}
+    latest, results = earlier.sites, []
+    for entry in entries:
+        report = RoundReport.decode(entry.encoded_report)
+        latest = report.sites or latest
+        for site, item in report.sites.items():
+            if site in arrivals and item.arrival_milliseconds is not None:
+                arrivals[site].append(item.arrival_milliseconds / 1000)
+                for name, (value,) in zip(report.metric_names, iter_unpack("<f", item.metrics), strict=False):
+                    values[site][name] += [value] if math.isfinite(value) else []
     last_counts = Counter(site for entry in entries for site in entry.brief_report.last_sites["collect"])
     # A round without updates, as in a pause, says nothing about a single site.
     active = [entry for entry in entries if entry.included_peers | entry.rejected_peers]
     electorates = [roster.get_electorate(entry.summary.round) for entry in active]
-    latest, results = next((report for report in reversed(reports) if report.sites), earlier), []
-    for site in sorted(sites):
-        peer_ids = roster.by_site[site]
-        peers, arrivals, values = make_bitmap(peer_ids), [], defaultdict(list)
-        for report in reports:
-            if (item := report.sites.get(site)) and item.arrival_milliseconds is not None:
-                arrivals.append(item.arrival_milliseconds / 1000)
-                for name, value in zip(
-                    report.metric_names, np.frombuffer(item.metrics, "<f4").tolist(), strict=False
-                ):
-                    if math.isfinite(value):
-                        values[name].append(value)
+    for site, seconds in arrivals.items():
+        peers = make_bitmap(roster.by_site[site])
         expected_count = max(1, sum((peers & electorate).bit_count() for electorate in electorates))
-        first, last = (report.sites.get(site, SiteReport()) for report in (earlier, latest))
+        first, last = earlier.sites.get(site, SiteReport()), latest.get(site, SiteReport())
         results.append(
             SiteStatistics(
                 site,
-                len(peer_ids),
+                peers.bit_count(),
+                len(entries),
                 sum((peers & entry.included_peers).bit_count() for entry in active) / expected_count,
                 sum((peers & entry.late_peers).bit_count() for entry in active) / expected_count,
                 sum((peers & entry.rejected_peers).bit_count() for entry in active) / expected_count,
-                statistics.median_high(arrivals) if arrivals else None,
-                max(arrivals, default=None),
+                statistics.median_high(seconds) if seconds else None,
+                max(seconds, default=None),
                 last_counts[site],
                 max(0, last.sent_bytes - first.sent_bytes),
                 max(0, last.received_bytes - first.received_bytes),
-                {name: statistics.fmean(items) for name, items in values.items()},
+                {name: statistics.fmean(items) for name, items in values[site].items() if items},
             )
         )
     return results

@@ -85,6 +85,8 @@ class SiteStatistics(msgspec.Struct, frozen=True):
 
     name: str
     peer_count: int
+    round_count: int
+    """Of the rounds that the figures cover."""
     included_share: float
     late_share: float
     rejected_share: float
@@ -127,7 +129,6 @@ class Overview(msgspec.Struct, frozen=True):
     committed_round: int
     """The latest round known to be committed, which this peer may not hold yet."""
     commit_age_seconds: float | None
-    round_period: float
     rounds: list[RoundSummary]
     """Ascending: every recent round, and a sample of the older ones."""
     hubs: list[HubView]
