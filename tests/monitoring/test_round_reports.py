@@ -15,7 +15,8 @@ from hubfleet.api.monitoring.views import RoundTimes
 from hubfleet.ledger.record import Batch, EncodedRecord, Update
 from hubfleet.ledger.roster import Member, Roster, Settings
 from hubfleet.transport.channel import Channel
-from tests.monitoring.test_diagnosis import run_fleet
+from simulator import FleetConfig, Simulation, create_sites
+from tests.monitoring.test_diagnosis import MonitoredFleet, run_fleet
 from tests.simulation.test_membership import commit_change
 
 
@@ -145,11 +146,29 @@ def test_restarted_minority_lists_the_sites_from_the_records_that_it_has():
         fleet.simulation.wait_for_round(30, fleet.hosts)
         stop_time = get_unix_time(fleet.hosts[-1])
         (host,) = fleet.boot_site_alone("s2")
+        host.peer.components.store.has_record = lambda round_number: round_number > 25
 
         sites = fetch_sites(fleet, host, 30)
 
-        assert 0 < sites["s0"].round_count < 30 and sites["s0"].included_share == 1
+        assert sites["s0"].round_count == host.ledger.round - 25 and sites["s0"].included_share == 1
         assert list(sites["s0"].down_since.values()) == pytest.approx([stop_time] * 5, abs=15, rel=0)
+
+
+def test_site_without_a_trainer_is_never_healthy_from_the_first_update_on():
+    settings = Settings(round_period=10.0, collect_timeout=30.0, update_limits=False)
+    with Simulation(
+        FleetConfig(create_sites(3, 2, 2), settings, irregular_update_probability=0.0), 0
+    ) as simulation:
+        fleet = MonitoredFleet(simulation)
+        simulation.workload.fixed_training_times.update(dict.fromkeys(fleet.list_site_hosts("s2"), 1e6))
+        simulation.start_all()
+        simulation.run_for(20.0)
+        assert fleet.fetch_health(fleet.hosts[0]).problems == ["no update yet from sites: s2"]
+        simulation.wait_for_round(2, fleet.hosts)
+        for _ in range(6):  # Each change closes a round before any update has arrived.
+            settings = msgspec.structs.replace(settings, round_period=settings.round_period + 2)
+            commit_change(simulation, fleet.hosts[0], settings=settings)
+            assert "no recent update: p5, p6" in fleet.fetch_health(fleet.hosts[0]).problems
 
 
 def test_wan_bytes_of_a_site_are_those_that_its_peers_sent_to_other_sites(monkeypatch):

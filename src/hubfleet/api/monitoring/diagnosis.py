@@ -34,7 +34,7 @@ CONDITION_LABELS = {
     Condition.EXPIRED_UPDATE: "updates expired on",
     Condition.BEHIND: f"over {CATCH_UP_SECONDS:g} s behind",
 }
-RECENT_UPDATE_ROUND_COUNT = 3  # A peer without an update for this many base rounds is reported.
+RECENT_UPDATE_ROUND_COUNT = 3  # A peer without an update in this many ordinary rounds is reported.
 DISK_SPACE_CONDITIONS = (Condition.LOW_DISK, Condition.FULL_DISK)
 _STALLED_PHASES = (
     "locked_out",
@@ -143,11 +143,16 @@ class Observation:
     def peers_by_update_problem(self) -> dict[str, set[int]]:
         """The live peers that contribute nothing to the model, by the label of the cause."""
         ledger, rejected = self.ledger, self.live_peers & self.rejected_peers
-        active = {update.peer for update in ledger.record.updates}
-        for base_round in range(ledger.round - RECENT_UPDATE_ROUND_COUNT, ledger.round):
-            active |= self.decode_peers(ledger.settled.bitmaps.get(base_round, b""))
+        active = ordinary_count = 0
+        for entry in reversed(self.recent_rounds):
+            active |= entry.included_peers if ordinary_count < RECENT_UPDATE_ROUND_COUNT else 0
+            ordinary_count += entry.is_ordinary
+        for base_round in range(
+            ledger.round - RECENT_UPDATE_ROUND_COUNT, ledger.round
+        ):  # For a restarted peer.
+            active |= decode_bitmap(ledger.settled.bitmaps.get(base_round, b""))
         # Rounds without updates are reported by themselves, and say nothing about single peers.
-        idle = self.live_peers - active - rejected - self.contributors
+        idle = self.live_peers.difference(list_bits(active)) - rejected - self.contributors
         return {
             "update rejected": rejected,
             "no recent update": idle if active and not ledger.roster.is_paused else set(),
@@ -391,6 +396,9 @@ def _list_fleet_problems(observation: Observation) -> list[str]:
             problems.append(f"{label}: {format_list(names)}")
     problems += observation.describe_groups(observation.peers_by_update_problem)
     body = observation.ledger.record.body
+    idle_sites = [site for site in _list_sites_without(observation.contributors, roster) if site not in sites]
+    if not body.round and observation.contributors and idle_sites:
+        problems.append(f"no update yet from sites: {format_list(idle_sites)}")
     # A change does not wait for updates.
     if body.round > 0 and not (body.batches or body.change or roster.is_paused):
         problems.append(f"round {body.round:,} included no update")

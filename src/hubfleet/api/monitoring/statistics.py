@@ -31,6 +31,8 @@ class RoundEntry:
     rejections: tuple[Rejection, ...]
     """The first MAX_ISSUE_COUNT."""
     encoded_report: bytes
+    is_ordinary: bool
+    """The round has updates, and no change that closed it early."""
 
     @classmethod
     def from_record(cls, record: EncodedRecord) -> Self:
@@ -44,6 +46,7 @@ class RoundEntry:
             make_bitmap(item.update.peer for item in body.rejections),
             body.rejections[:MAX_ISSUE_COUNT],
             body.report,
+            bool(body.batches) and not body.change,
         )
 
     @cached_property

@@ -4,6 +4,7 @@ import asyncio
 import json
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager, suppress
+from functools import lru_cache
 
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
@@ -62,6 +63,10 @@ class Routes:
         """max_transfer_count is the number of model-sized transfers of each kind that fit in memory."""
         self._peer = peer
         self._registry = registry
+        # All sites take 40 ms, and the route needs no token.
+        self._render_round_metrics = lru_cache(2)(
+            lambda record_hash, sites: generate_latest(RoundMetrics(peer, sites == "all"))
+        )
         self._upload_slots = RequestSlots(min(MAX_CONCURRENT_BODIES, max_transfer_count))
         self._download_slots = RequestSlots(min(MAX_CONCURRENT_BODIES, max_transfer_count))
         self._fetch_slots = RequestSlots(min(MAX_CONCURRENT_FETCHES, max_transfer_count))
@@ -201,7 +206,8 @@ class Routes:
     async def get_metrics(self, request: web.Request) -> web.Response:
         if (sites := read_query(request, ("sites",)).get("sites", "own")) not in ("own", "all"):
             raise BadRequestError(f"sites must be own or all, got {sites!r}")
-        body = generate_latest(self._registry) + generate_latest(RoundMetrics(self._peer, sites == "all"))
+        round_metrics = self._render_round_metrics(self._peer.components.context.ledger.record.hash, sites)
+        body = generate_latest(self._registry) + round_metrics
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
     async def check_liveness(self, request: web.Request) -> web.Response:
