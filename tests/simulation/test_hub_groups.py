@@ -1,18 +1,25 @@
 """The roles of a large fleet, in 18 sites: five hubs count as a large plan, and form two groups."""
 
+import asyncio
+import io
 from collections import defaultdict
 
 import msgspec
 import pytest
 
-from hubfleet.aggregation import submission
+from hubfleet.aggregation import spec, submission
 from hubfleet.aggregation.admission import SubmitVerified
+from hubfleet.aggregation.cross_check import CrossChecker
+from hubfleet.aggregation.reduction import ShardReducer
+from hubfleet.codec.checksum import combine_checksums
 from hubfleet.ledger.roster import Settings
 from hubfleet.overlay import plan
 from hubfleet.overlay.election import Status
 from hubfleet.transport.channel import Envelope, RefusedError
 from simulator import Simulation, create_sites
 from tests.simulation.fleets import assert_round_includes_every_peer, create_config, run_to_round
+from tests.simulation.test_faulty_machines import list_accused
+from tests.simulation.test_faulty_weights import corrupt_result
 
 SITE_COUNT = 18
 CONFIG = create_config(
@@ -103,3 +110,34 @@ def test_coordinator_whose_event_loop_stalls_is_not_elected_first_again():
             host.peer.components.elevator.current.build_cache().sender.status for host in simulation.hosts
         ]
         assert [index for index, item in enumerate(statuses) if item == Status.OVERLOADED] == [coordinator.id]
+
+
+def test_hubs_compute_their_shards_once_and_during_the_cross_check(monkeypatch):
+    with Simulation(CONFIG) as simulation:
+        hubs, events = wait_for_plan(simulation, 2).hubs, []
+        check_round, reduce_shard = CrossChecker.check_round, ShardReducer._reduce_shard
+
+        async def check_slowly(*arguments):
+            await asyncio.sleep(0.4)
+            events.append("check")
+            return await check_round(*arguments)
+
+        def record_reduction(*arguments):
+            events.append("shard")
+            return reduce_shard(*arguments)
+
+        monkeypatch.setattr(CrossChecker, "check_round", check_slowly)
+        monkeypatch.setattr(ShardReducer, "_reduce_shard", record_reduction)
+        assert_round_includes_every_peer(simulation, 2)
+        assert events == ["shard"] * len(hubs[1:]) + ["check"]
+
+
+def test_wrong_checksum_of_the_coordinator_is_no_fault_of_its_hubs(monkeypatch):
+    timeline = io.StringIO()
+    with Simulation(CONFIG, 0, timeline, True) as simulation:
+        coordinator = simulation.hosts[wait_for_plan(simulation, 2).coordinator]
+        corrupt_result(
+            coordinator, monkeypatch, spec, "combine_checksums", lambda item: combine_checksums([(2.0, item)])
+        )
+        assert_round_includes_every_peer(simulation, 2)
+        assert list_accused(timeline) == [coordinator.name]

@@ -86,3 +86,11 @@ def test_round_does_not_wait_for_returning_peers_and_includes_their_updates_late
         assert simulation.wait_for_round(5) < 6.0
         simulation.workload.submit_delays = {}
         wait_for_updates(simulation, 2, 60.0)
+
+
+def test_neighbours_of_a_hung_trainer_make_every_round():
+    with run_fleet(site_count=30, site_size=2, round_number=1) as (simulation, _):
+        simulation.workload.fixed_training_times[simulation.hosts[-1]] = 1e9
+        for number in (3, 4):
+            simulation.run_until(lambda number=number: number in simulation.history.views, 60, "a round")
+            assert len(simulation.history.views[number].updates) == len(simulation.hosts) - 1

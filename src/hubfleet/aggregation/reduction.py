@@ -69,6 +69,8 @@ class ReduceShard(Message, frozen=True):
     """None in the exact precision."""
     server_step: ServerStep | None = None
     last_change: LastChange | None = None
+    is_confirmed: bool = True
+    """A second peer has computed the same terms and checksum. Until then, a mismatch is no fault of the hub."""
 
 
 class Shard(Message, frozen=True):
@@ -125,7 +127,7 @@ class ShardReducer:
         """publish_shard receives the round, the first chunk's index and the encoded chunks of each shard."""
         self._requests: dict[int, ReduceShard] = {}
         """Those of the open round, by plan id."""
-        self._job: tuple[ReduceShard, asyncio.Task[Shard]] | None = None
+        self._job: tuple[ReduceShard, asyncio.Task[Shard | Exception]] | None = None
         self._context = context
         self._vector_store = vector_store
         self._publish_shard = publish_shard
@@ -152,18 +154,22 @@ class ShardReducer:
         is_placed = all(chunk_layout.is_valid_shard_map(shard_map) for shard_map, _ in request.groups)
         if not is_placed or not self._vector_store.calculator.is_well_formed(request.checksum):
             raise RefusedError("the checksum or a placement does not fit the vector")
-        if self._job is None or self._job[0] != request:
+        if request.round_inputs:
+            self._requests[request.round_inputs.plan_id] = request
+        computation = msgspec.structs.replace(request, round_inputs=None, is_confirmed=True)
+        if self._job is None or self._job[0] != computation:
             if self._job:
                 self._job[1].cancel()
-            if request.round_inputs:
-                self._requests[request.round_inputs.plan_id] = request
-            self._job = request, self._context.tasks.spawn(self._reduce_shard(request, shard))
+            self._job = computation, self._context.tasks.spawn(self._reduce_shard(request, shard))
         await asyncio.wait([task := self._job[1]])
         if task.cancelled():
             raise RefusedError("a later plan or a commit has replaced the request")
-        return task.result(), b""
+        if isinstance(result := task.result(), Exception) and request.is_confirmed:
+            self._context.faults.report_own_fault(result)
+        return result if isinstance(result, Shard) else Shard(), b""
 
-    async def _reduce_shard(self, request: ReduceShard, shard: range) -> Shard:
+    async def _reduce_shard(self, request: ReduceShard, shard: range) -> Shard | Exception:
+        """Return the error of a result that fails its verification."""
         log_milestone(Milestone.REDUCE_STARTED, request.round)
         store, codec, groups = self._vector_store, self._vector_store.codec, request.groups
         seed = compute_message_digest((request.round, request.checksum))
@@ -221,8 +227,7 @@ class ShardReducer:
         except _ShardOwnerError as error:
             return Shard(failed_shard_owner=error.args[0])
         except (WrongSumError, RoundingError) as error:
-            self._context.faults.report_own_fault(error)
-            return Shard()
+            return error
         except OSError:
             return Shard()
         ordered = [runs[start] for start in sorted(runs)]

@@ -107,7 +107,11 @@ class Routes:
         """
         context, skipped = self._context, self.get_skipped()
         remote_replicas = self.list_remote_replicas(context.peer_id)[:REMOTE_REPLICA_COUNT]
-        ineligible = self.get_ineligible_neighbours()
+        ineligible, plan = self.get_ineligible_neighbours(), self._current_plan.plan
+        # The link to a lost neighbour stays open for a failure timeout.
+        ineligible.update(
+            item for item in self._links.get_peer_ids() if plan and has_bit(plan.excluded_peers, item)
+        )
         neighbours = sorted(
             filter(self.may_hold_other_copy, self._links.get_peer_ids()),
             key=lambda item: (item in ineligible, item not in context.roster.well_connected),

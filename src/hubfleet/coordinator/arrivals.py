@@ -29,6 +29,7 @@ class ArrivalTracker:
         self._timing = timing
         self._liveness = liveness
         self._start_time = now
+        self._training_count = 0
         self._on_time = timing.ledger.expected_peers
         rates = sorted(member.uplink_bytes_per_second for member in timing.ledger.roster.members)
         self._uplink_bytes_per_second = rates[int(STRAGGLER_SHARE * len(rates))]
@@ -63,7 +64,7 @@ class ArrivalTracker:
         elif not is_exhaustive:
             self._on_time &= contributing | ~live_peers
         training = self.get_awaited_peers(admission, now) & (liveness.training | ~liveness.pending)
-        training_count = training.bit_count()
+        self._training_count = training_count = training.bit_count()
         if training_count > STRAGGLER_SHARE * live_count or not is_liveness_check_over:
             self.flush_time = math.inf
         elif not training_count:
@@ -98,10 +99,9 @@ class ArrivalTracker:
         # Closing delays each further update by a round, and waiting delays those that have arrived.
         excess_ratio = (in_transit_count - straggler_count) / arrived_count
         round_seconds = max(timing.settings.round_period, now - timing.commit_time)
-        # For the same reason, the slack for a retry shrinks with their number, unless the period is long.
+        # For the same reason the slack shrinks with their number, unless a relay has yet to give up on a trainer.
+        slack_share = 1.0 if self._training_count else min(1.0, in_transit_count / straggler_count)
         timeout = timing.settings.request_timeout
-        slack_seconds = min(
-            timeout, max(timeout * in_transit_count / straggler_count, timing.settings.tolerance_seconds)
-        )
+        slack_seconds = max(slack_share * timeout, min(timeout, timing.settings.tolerance_seconds))
         wait_seconds = max(slack_seconds + upload_seconds, excess_ratio * round_seconds)
         return start_time + max(wait_seconds, ARRIVAL_MARGIN * (timing.submit_time - start_time))

@@ -172,12 +172,18 @@ class Coordinator:
             await asyncio.sleep(self._context.heartbeat_interval)
 
     async def _check_content(self, content: RoundContent) -> None:
+        """The check grows with the fleet, so the hubs of a large plan compute their shards meanwhile."""
+        hubs, site = self.round.assignment.hubs, self._context.site_peer_ids
+
         def list_peers() -> list[int]:
-            """The hubs go first, since they have the manifests."""
+            """The hubs have the manifests, and go first unless they are busy with their shards."""
             live_peers = self.round.liveness.get_live_peers(get_time())
-            peer_ids = (*self.round.assignment.hubs, *self._context.site_peer_ids, *list_bits(live_peers))
+            peer_ids = (*(site if is_large_plan(hubs) else ()), *hubs, *site, *list_bits(live_peers))
             return [peer_id for peer_id in peer_ids if has_bit(live_peers, peer_id)]
 
+        for hub in content.shards if is_large_plan(hubs) else ():
+            action = RequestShard(hub, content.build_request(hub))
+            self._shard_requests.append(self._context.tasks.spawn(self._request_shard(action)))
         is_correct = await self._components.cross_checker.check_round(
             content.check_request, content.inputs, content.spec, list_peers
         )
@@ -201,8 +207,9 @@ class Coordinator:
                 shard = Shard()
             except OSError:
                 await asyncio.sleep(RETRY_HEARTBEATS * context.heartbeat_interval)
-        self.round.on_shard(action.hub, shard, get_time())
-        self.changed.notify()
+        if action.request.is_confirmed:
+            self.round.on_shard(action.hub, shard, get_time())
+            self.changed.notify()
 
     def on_response(self, response: HeartbeatResponse) -> None:
         notices = *response.notices, *((item, Condition.WRONG_RESULT, 0) for item in response.faulty_peers)

@@ -146,7 +146,7 @@ class Round:
         self._start_time = self._phase_time = self._quorum_time = self._progress_time = now
         self._actions: list[Action] = []
         self._heartbeat: Heartbeat | None = None
-        self._next_heartbeat_time = -math.inf
+        self._next_heartbeat_time = self._close_time = -math.inf
         self._promises = PromiseTally(ledger.roster)
         self._is_preempted = self._needs_higher_ballot = False
         self._has_pending_fence = False
@@ -247,7 +247,7 @@ class Round:
         return conflicts
 
     def on_content_checked(self, content: RoundContent, is_correct: bool, now: float) -> None:
-        """The hubs get no request before this, since they would take a wrong checksum for a fault of their own."""
+        """No shard counts before this. See ReduceShard.is_confirmed."""
         if not is_correct:
             self.assignment.failed_peers |= 1 << self._ballot[2]
         elif self.phase == Phase.REDUCE and content is self._content:
@@ -344,12 +344,7 @@ class Round:
 
     def get_wake_time(self, now: float) -> float:
         interval = self._settings.heartbeat_interval
-        times = (
-            now + interval / 4,
-            self._next_heartbeat_time,
-            self._timing.open_time,
-            self._get_close_time(),
-        )
+        times = now + interval / 4, self._next_heartbeat_time, self._timing.open_time, self._close_time
         return min(time for time in times if time > now)
 
     def _enter_phase(self, phase: Phase, now: float) -> None:
@@ -503,9 +498,6 @@ class Round:
     def get_awaited_peers(self, now: float) -> int:
         return self._arrivals.get_awaited_peers(self.admission, now)
 
-    def _get_close_time(self) -> float:
-        return self._timing.get_close_time(self.assignment.hubs)
-
     def _has_all_inputs(self) -> bool:
         """Return whether every batch of an earlier close has been submitted again."""
         return self._input_ids is not None and self._input_ids <= self._shard_maps.keys()
@@ -533,7 +525,8 @@ class Round:
             arrived_count < self._roster.quorum_size <= arrived_count + missing_count
         )
         due_time = arrivals.get_close_time(admission, hubs, now)
-        if now >= timing.get_close_time(hubs, missing_ratio, is_quorum_resending, due_time):
+        self._close_time = min(due_time, timing.get_close_time(hubs, missing_ratio, is_quorum_resending))
+        if now >= self._close_time:
             return True
         is_due = now >= timing.open_time and self.assignment.is_liveness_check_over(now)
         is_complete = arrived_count > 0 and is_due and not self.get_awaited_peers(now)
@@ -743,7 +736,9 @@ class Round:
             open_milliseconds=math.floor(_convert_to_milliseconds(now - open_time))
             if open_time < math.inf
             else 0,
-            left_milliseconds=round(_convert_to_milliseconds(self._get_close_time() - now))
+            left_milliseconds=round(
+                _convert_to_milliseconds(self._timing.get_close_time(assignment.hubs) - now)
+            )
             if self._plan_id
             else 0,
             candidate=candidate,

@@ -64,17 +64,18 @@ class RoundContent:
     def build_request(self, hub: int) -> ReduceShard:
         assert self._checksum is not None
         groups, shard = tuple((item, tuple(terms)) for item, terms in self._groups.items()), self.shards[hub]
-        round_inputs = self.round_inputs if hub in [*self.shards][:INPUT_REPLICA_COUNT] else None
+        is_replica = self.is_confirmed and hub in [*self.shards][:INPUT_REPLICA_COUNT]
         return ReduceShard(
             self._round,
             shard.start,
             len(shard),
             groups,
             self._checksum,
-            round_inputs,
+            self.round_inputs if is_replica else None,
             self._step_ratio,
             self._server_step,
             self._last_change,
+            self.is_confirmed,
         )
 
     def drop_momentum(self) -> None:
