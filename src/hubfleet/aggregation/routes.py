@@ -9,7 +9,7 @@ from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.ranking import mix_seed, shuffle_peers
 from hubfleet.ledger.roster import PeerId
 from hubfleet.overlay.links import Links
-from hubfleet.overlay.plan import CurrentPlan, Plan
+from hubfleet.overlay.plan import CurrentPlan, Plan, list_shard_hubs
 from hubfleet.runtime.tasks import get_time
 from hubfleet.transport.channel import Message, RefusedError
 
@@ -87,7 +87,7 @@ class Routes:
         context, plan = self._context, self._current_plan.plan
         by_id, site = context.roster.by_id, self._get_site(peer_id)
         hubs = plan.hubs if plan else context.ledger.record.body.hubs
-        hubs = tuple(sorted(hub for hub in hubs if hub in by_id))
+        hubs = tuple(sorted(hub for hub in list_shard_hubs(hubs) if hub in by_id))
         # Consecutive peers take consecutive hubs, so that no hub receives more copies than another.
         start = (peer_id + 1) % max(1, len(hubs))
         return [hub for hub in hubs[start:] + hubs[:start] if by_id[hub].site != site]

@@ -15,6 +15,7 @@ from hubfleet.overlay.links import Links
 from hubfleet.transport.channel import Channel
 
 URGENT_RESPONSE_DELAY = 0.004
+LAST_HOP_DELAY_PER_PEER = 4e-6  # So that the coordinator's messages do not grow with the fleet.
 ROUTINE_RESPONSE_HEARTBEATS = 0.03
 CHILD_WAIT_HEARTBEATS = 0.25
 LAZY_BROADCAST_HEARTBEATS = 0.3
@@ -87,6 +88,8 @@ class BroadcastTree:
     def forward_response(self, response: HeartbeatResponse, is_urgent: bool) -> None:
         heartbeat_count = CHILD_WAIT_HEARTBEATS if self._awaited_children else ROUTINE_RESPONSE_HEARTBEATS
         delay = URGENT_RESPONSE_DELAY if is_urgent else heartbeat_count * self._context.heartbeat_interval
+        if self.parent and self.parent.peer_id == response.ballot[2]:
+            delay = max(delay, LAST_HOP_DELAY_PER_PEER * len(self._context.roster.members))
         self._convergecast.add(response, delay)
 
     def find_next_hop(self, target: int) -> int | None:

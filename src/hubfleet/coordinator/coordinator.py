@@ -125,7 +125,8 @@ class Coordinator:
                             return action
                 if self.round.phase != Phase.REDUCE:
                     self._cancel_shard_requests()
-                await self.changed.wait(self.round.get_wake_time(get_time()) - get_time())
+                timeout = self.round.get_wake_time(get_time()) - get_time()
+                await (asyncio.sleep if self.round.is_idle(get_time()) else self.changed.wait)(timeout)
                 if follower.heartbeat and follower.heartbeat.ballot != self._ballot:
                     break
             return Outcome.ENDED

@@ -347,6 +347,11 @@ class Round:
         times = now + interval / 4, self._next_heartbeat_time, self._timing.open_time, self._close_time
         return min(time for time in times if time > now)
 
+    def is_idle(self, now: float) -> bool:
+        """Return whether the many responses of a large fleet can share one call of advance at get_wake_time."""
+        start_time = min(self._timing.open_time, self._close_time) - self._settings.progress_window
+        return self.phase == Phase.COLLECT and now < start_time and is_large_plan(self.assignment.hubs)
+
     def _enter_phase(self, phase: Phase, now: float) -> None:
         logger.debug("round %d enters phase %s", self._ledger.round + 1, phase.name)
         self.phase, self._phase_time, self._progress_time = phase, now, now
