@@ -54,7 +54,12 @@ def create_machine_network(
     endpoints = {name: (_resolve_host(name), port) for name, port in ports.items()}
     placement = Placement(hosts_by_site, endpoints, host)
     network = NamespaceNetwork(
-        sites, options.queue_seconds, options.congestion_control, options.mtu, placement
+        sites,
+        options.queue_seconds,
+        options.congestion_control,
+        options.mtu,
+        placement,
+        options.nat_idle_seconds,
     )
     link_path = fleet_directory / NAMESPACE_FILE_NAME
     with suppress(FileNotFoundError):
