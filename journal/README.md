@@ -395,6 +395,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [`status` was healthy for a second after each commit, despite a problem](problems-vanished-after-a-commit.md)
 - [The audit judged a fleet through a cut-off peer](audit-source.md)
 - [The dashboard and `status` stated false things around a pause or a restart](dashboard-false-states.md)
+- [Which site and phase a round waited for](round-reports.md)
 - [The export of a module with tied tensors did not load as documented](tied-export-did-not-load.md)
 - [The list of expired updates was incomplete during a failover](expired-list-in-a-failover.md)
 - [The local launcher and how rounds are measured](local-launcher.md)

@@ -5,6 +5,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from hubfleet.api.monitoring.views import RoundTimes
 from hubfleet.cli import history
 from hubfleet.cli.history import _fetch_updates
 from hubfleet.errors import UnavailableError
@@ -57,6 +58,7 @@ def test_missing_round_is_an_error_after_the_other_rounds_are_listed(command, as
         return RoundView(**fields)
 
     client = Mock(get_round=get_round, list_held_updates=list, list_expired_updates=list)
+    client.get_round_times.return_value = RoundTimes()
     client.get_status.return_value = SimpleNamespace(round=3, oldest_round=1)
     client.get_ledger().roster.all_by_id = {0: SimpleNamespace(name="a", site="a")}
     monkeypatch.setattr(history.Client, "from_peer_directory", lambda path: client)

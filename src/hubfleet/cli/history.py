@@ -4,7 +4,7 @@ import hashlib
 import itertools
 import os
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from enum import StrEnum
 from pathlib import Path
@@ -14,7 +14,7 @@ import msgspec
 import typer
 
 from hubfleet.api.admin_client import AdminClient
-from hubfleet.api.client.client import Client
+from hubfleet.api.client.client import Client, ResultT
 from hubfleet.api.client.probing_client import ProbingClient
 from hubfleet.api.monitoring.views import RoundTimes
 from hubfleet.cli.common import (
@@ -102,7 +102,12 @@ def list_rounds(
     """List committed rounds with their times, hubs and metrics. Evaluation metrics describe the parent's model."""
     client = ProbingClient.from_peer_directory(peer_directory)
     missing_rounds: list[int] = []
-    rounds = (_follow_rounds if follows else _fetch_rounds)(client, first_round, last_round, missing_rounds)
+
+    def fetch_round(number: int) -> tuple[RoundView, RoundTimes]:
+        return client.get_round(number), client.get_round_times(number)
+
+    iterate_rounds = _follow_rounds if follows else _fetch_rounds
+    rounds = iterate_rounds(client, fetch_round, first_round, last_round, missing_rounds)
     rows = itertools.chain([tuple(ROUND_COLUMNS)], itertools.starmap(_format_round, rounds))
     if as_json:
         for view, times in rounds:
@@ -117,8 +122,12 @@ def list_rounds(
 
 
 def _follow_rounds(
-    client: ProbingClient, first_round: int | None, last_round: int | None, missing_rounds: list[int]
-) -> Iterator[tuple[RoundView, RoundTimes]]:
+    client: Client,
+    fetch: Callable[[int], ResultT],
+    first_round: int | None,
+    last_round: int | None,
+    missing_rounds: list[int],
+) -> Iterator[ResultT]:
     """Like _fetch_rounds, and also wait for each later round, across restarts of the peer."""
     if first_round is None:
         first_round = max(0, (client.get_status().round or 0) - DEFAULT_ROUND_COUNT + 1)
@@ -126,7 +135,7 @@ def _follow_rounds(
         status = client.wait_for_round(first_round)
         first_round = max(first_round, status.oldest_round)
         try:
-            yield client.get_round(first_round), client.get_round_times(first_round)
+            yield fetch(first_round)
         except (ApiConnectionError, NotFoundError):
             time.sleep(FOLLOW_RETRY_SECONDS)
             continue
@@ -283,8 +292,12 @@ def _get_latest_round(client: Client) -> int:
 
 
 def _fetch_rounds(
-    client: ProbingClient, first_round: int | None, last_round: int | None, missing_rounds: list[int]
-) -> Iterator[tuple[RoundView, RoundTimes]]:
+    client: Client,
+    fetch: Callable[[int], ResultT],
+    first_round: int | None,
+    last_round: int | None,
+    missing_rounds: list[int],
+) -> Iterator[ResultT]:
     """Yield the rounds whose record the peer can obtain, and append the others to missing_rounds."""
     latest_round, oldest_round = _get_latest_round(client), client.get_status().oldest_round
     last_round = latest_round if last_round is None else min(last_round, latest_round)
@@ -297,7 +310,7 @@ def _fetch_rounds(
         raise ConfigurationError(f"--first-round {first_round} is after the last round, {last_round}")
     for round_number in range(first_round, last_round + 1):
         try:
-            yield client.get_round(round_number), client.get_round_times(round_number)
+            yield fetch(round_number)
         except ApiConnectionError:
             raise
         except UnavailableError as error:
@@ -321,7 +334,7 @@ def _fetch_updates(
     }
     rejected_ids = set()
     if state != UpdateState.DEFERRED:
-        for view, _ in _fetch_rounds(client, first_round, last_round, missing_rounds):
+        for view in _fetch_rounds(client, client.get_round, first_round, last_round, missing_rounds):
             for update in view.updates:
                 deferred_ids.pop(update.update_id, None)
                 yield update.update_id, UpdateOutcome(UpdateState.COMMITTED, view.round), update
