@@ -2,7 +2,7 @@
 
 import logging
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import cached_property
 from typing import TypeAlias
 
@@ -10,10 +10,12 @@ from hubfleet.consensus.liveness import LivenessTracker
 from hubfleet.consensus.messages import Heartbeat
 from hubfleet.coordinator.round_timing import RoundTiming
 from hubfleet.ledger.bitmap import decode_bitmap, has_bit, make_bitmap
+from hubfleet.transport.progress import Progress
 
 logger = logging.getLogger(__name__)
 
 REPORTING_SHARE = 0.25  # Of the sites. Those with slow uplinks report late.
+MEASUREMENT_SHARE = 0.2  # Of the time that replacing a hub takes, for measuring the rate of its export.
 
 ExtendHubs: TypeAlias = Callable[[list[int], int], list[int]]
 """Returns the given hubs, followed by the election's best peers of a bitmap, up to the hub count."""
@@ -94,6 +96,38 @@ class HubAssignment:
         ):
             logger.warning("hub %s needs a backup, since it receives too slowly", self._roster.get_name(hub))
             self.mark_slow(hub)
+
+    def list_stragglers(
+        self, progress: Mapping[int, Progress], estimated_seconds: float, now: float
+    ) -> list[int]:
+        """Apply the progress rule to the slowest hub, and to the next ones if a hub has finished.
+
+        Each backup doubles the allowance of the later ones.
+        """
+        remaining = sorted((item.estimate_remaining_seconds(now), hub) for hub, item in progress.items())
+        stragglers, replaced, factor = [], 0, 2**self.backup_count
+        for _, hub in reversed(remaining):
+            if has_bit(self.slow_peers, hub) or not progress[hub].needs_backup(now, estimated_seconds, 0.0):
+                break
+            replaced |= self.get_site_peers(hub)
+            hubs = self.replace_hubs(replaced, now) or self.hubs
+            # If every link has become slow, a replacement is no faster than the fastest hub.
+            seconds = self._timing.estimate_shard_seconds(hubs) + min(
+                2 * remaining[0][0], self._timing.get_spare_seconds(now) / 2
+            )
+            seconds += self._timing.estimate_resend_seconds(hubs, 1 / len(hubs))
+            if not progress[hub].needs_backup(now, factor * estimated_seconds, factor * seconds):
+                break
+            stragglers.append(hub)
+            if remaining[0][0]:
+                break
+        return stragglers
+
+    def estimate_export_window(self, hub: int, now: float) -> float:
+        """Readers finish their chunks in bursts, so a short window overestimates the rest of a slow export."""
+        hubs = self.replace_hubs(self.get_site_peers(hub) if hub in self.hubs else 0, now) or self.hubs
+        seconds = MEASUREMENT_SHARE * self._timing.estimate_replacement_seconds(hubs)
+        return max(self._settings.progress_window, seconds)
 
     def is_liveness_check_over(self, now: float) -> bool:
         """Return whether the live peers of the last record have all responded, or have had time to."""

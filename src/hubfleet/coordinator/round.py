@@ -65,7 +65,6 @@ logger = logging.getLogger(__name__)
 
 STALL_TIMEOUT_FACTOR = 10  # Failure timeouts without any progress, before the coordinator steps down.
 MAX_SELECTIVE_BALLOT_NUMBER = 3  # After it, a suspect coordinator stays, since no better peer may ever stand.
-MEASUREMENT_SHARE = 0.2  # Of the time that replacing a hub takes, for measuring the rate of its export.
 MAX_LATE_FAILOVER_COUNT = 3  # See Heartbeat.late_failover_count.
 
 
@@ -444,7 +443,7 @@ class Round:
                 workers = make_bitmap(
                     hub for hub, item in self._shard_progress.items() if item.remaining_count
                 )
-        for hub in self._list_stragglers(estimated_seconds, now):
+        for hub in assignment.list_stragglers(self._shard_progress, estimated_seconds, now):
             if former_hubs := self._get_awaited_former_hubs(hub):
                 # A replacement would wait for them too. The hub is judged once it holds its whole shard.
                 assignment.failed_peers |= former_hubs
@@ -472,33 +471,6 @@ class Round:
         exported = self._exported_chunks.get_bitmap(now)
         shards = self._candidate[0].shards if self._candidate else {}
         return {hub: sum(not has_bit(exported, index) for index in shard) for hub, shard in shards.items()}
-
-    def _list_stragglers(self, estimated_seconds: float, now: float) -> list[int]:
-        """Apply the progress rule to the slowest hub, and to the next ones if a hub has finished.
-
-        Each backup doubles the allowance of the later ones.
-        """
-        assignment, timing, progress = self.assignment, self._timing, self._shard_progress
-        remaining = sorted((item.estimate_remaining_seconds(now), hub) for hub, item in progress.items())
-        stragglers, replaced, factor = [], 0, 2**assignment.backup_count
-        for _, hub in reversed(remaining):
-            if has_bit(assignment.slow_peers, hub) or not progress[hub].needs_backup(
-                now, estimated_seconds, 0.0
-            ):
-                break
-            replaced |= assignment.get_site_peers(hub)
-            hubs = assignment.replace_hubs(replaced, now) or assignment.hubs
-            # If every link has become slow, a replacement is no faster than the fastest hub.
-            seconds = timing.estimate_shard_seconds(hubs) + min(
-                2 * remaining[0][0], timing.get_spare_seconds(now) / 2
-            )
-            seconds += timing.estimate_resend_seconds(hubs, 1 / len(hubs))
-            if not progress[hub].needs_backup(now, factor * estimated_seconds, factor * seconds):
-                break
-            stragglers.append(hub)
-            if remaining[0][0]:
-                break
-        return stragglers
 
     def get_awaited_peers(self, now: float) -> int:
         return self._arrivals.get_awaited_peers(self.admission, now)
@@ -607,14 +579,9 @@ class Round:
             self._exported_chunks, self._results = FreshSet(self._failure_timeout), {}
         self._candidate, self._candidate_time = (candidate, inputs), now
         self._enter_phase(Phase.DISSEMINATE, now)
-        assignment = self.assignment
         for hub, shard in candidate.shards.items():
-            # Readers finish their chunks in bursts, so a short window overestimates the rest of a slow export.
-            replaced = assignment.get_site_peers(hub) if hub in assignment.hubs else 0
-            hubs = assignment.replace_hubs(replaced, now) or assignment.hubs
-            seconds = MEASUREMENT_SHARE * self._timing.estimate_replacement_seconds(hubs)
             self._shard_progress[hub] = Progress(
-                len(shard), now, max(self._settings.progress_window, seconds)
+                len(shard), now, self.assignment.estimate_export_window(hub, now)
             )
 
     def _propose_reported_model(self, candidate: CandidateDelta, inputs: RoundInputs, now: float) -> None:
