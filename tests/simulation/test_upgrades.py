@@ -1,5 +1,8 @@
 """`hubfleet upgrade` in a simulated fleet, whose releases all have different wire and store versions."""
 
+import asyncio
+from unittest.mock import Mock
+
 import pytest
 
 from hubfleet.ledger.roster import Settings
@@ -159,6 +162,17 @@ def test_damaged_proof_does_not_keep_a_migrated_store_from_starting():
         assert host.installation.running == RELEASE
 
 
+def test_restart_after_the_switch_repeats_no_check(monkeypatch):
+    with Simulation(CONFIG) as simulation:
+        stage_release(simulation).submit_order(host := simulation.hosts[0], RELEASE)
+        wait_for_switch(simulation, [host])
+        host.lose_power()
+        monkeypatch.setattr(host.installation, "check_release", Mock(side_effect=AssertionError))
+        host.start()
+        assert host.installation.running == FIRST_RELEASE
+        wait_for_switch(simulation, [host])
+
+
 def test_survey_reaches_boxes_that_cannot_be_dialled_and_names_those_of_another_wire_version():
     with Simulation(CONFIG) as simulation:
         upgrades = Upgrades(simulation, simulation.operator)
@@ -180,6 +194,36 @@ def test_survey_reaches_boxes_that_cannot_be_dialled_and_names_those_of_another_
         upgrades.install_release([late], RELEASE)
         wait_for_switch(simulation, [late])
         simulation.finish()
+
+
+def test_survey_waits_for_the_slow_check_of_a_box_that_the_latest_record_lacks(monkeypatch):
+    with Simulation(CONFIG) as simulation:
+        stage_release(simulation)
+        via, *_, returned = simulation.hosts
+        returned.kill()
+        simulation.wait_for_round(3, [via])
+        returned.start()
+        simulation.run_for(2)
+        monkeypatch.setattr(returned.installation, "check_release", lambda release: asyncio.sleep(9))
+        reports = simulation.call_peer(via, lambda peer: via.installation.survey.collect_reports())
+        assert via.ledger.round == 3
+        assert reports[returned.id].staged_releases == ("1.1.0",)
+
+
+def test_box_without_the_release_dials_slowly(monkeypatch):
+    with Simulation(
+        create_config(create_sites(*[4] * 5), settings=CONFIG.settings, training_time=2.0)
+    ) as simulation:
+        upgrades, (*others, late) = stage_release(simulation), simulation.hosts
+        late.installation.installed.remove(RELEASE)
+        upgrades.submit_order(others[0], RELEASE)
+        wait_for_switch(simulation, others)
+        simulation.run_for(20)
+        monkeypatch.setattr(
+            interface := simulation.network.interfaces[late.id], "connect", Mock(wraps=interface.connect)
+        )
+        simulation.run_for(30)
+        assert 0 < interface.connect.call_count <= 45
 
 
 @pytest.mark.parametrize("seed", [1, 2])

@@ -1,5 +1,6 @@
 """The run command."""
 
+import asyncio
 from enum import StrEnum
 from pathlib import Path
 from typing import Annotated
@@ -37,7 +38,7 @@ def run_in_foreground(
 ) -> None:
     """Run one peer until SIGTERM or SIGINT. Without --trainer, updates arrive through the HTTP API."""
     if is_check:
-        check_peer(peer_directory, trainer)
+        asyncio.run(check_peer(peer_directory, trainer))
         print(VERSION)
     else:
         run_peer(peer_directory, trainer, log_level=log_level.name, releases_directory=releases_directory)

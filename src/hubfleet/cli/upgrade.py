@@ -20,19 +20,14 @@ def upgrade_fleet(command: ChangeCommand, version: Annotated[str, typer.Argument
     if (release := Release.parse(version)) is None:
         raise ConfigurationError(f"VERSION must be MAJOR.MINOR.PATCH, such as 0.5.0, not {version!r}")
     ledger, round_number, unready = command.ledger, None, list[str]()
-    current = max(
-        (decode_release(item.signed.decode().upgrade) for item in ledger.changes), default=Release(0, 0, 0)
-    )
+    current = max(map(decode_release, [b"", *(entry.signed.decode().upgrade for entry in ledger.changes)]))
     if release < current:
-        raise ChangeRefusedError(
-            f"the fleet was upgraded to release {current}, and cannot return to {release}"
-        )
+        raise ChangeRefusedError(f"the fleet was upgraded to {current}, and cannot return to {release}")
     if release > current:
         unready = _check_staging(command, version)
+        order = sign_order(release, ledger.epoch.generation, command.admin.sign)
         try:
-            round_number = command.commit_change(
-                upgrade=sign_order(release, ledger.epoch.generation, command.admin.sign)
-            )
+            round_number = command.commit_change(upgrade=order)
         except UnavailableError:
             # The peer may have switched before it answered, and to formats that this command does not have.
             if command.client.get_status().release != version:
@@ -40,10 +35,7 @@ def upgrade_fleet(command: ChangeCommand, version: Annotated[str, typer.Argument
     if command.as_json:
         print_json({"round": round_number, "release": version, "unready": unready})
     else:
-        print(
-            f"The upgrade to release {release} is committed"
-            + (f" in round {round_number}." if round_number else ".")
-        )
+        print(f"{f'Round {round_number}' if round_number else 'The fleet'} has committed release {release}.")
 
 
 def _check_staging(command: ChangeCommand, version: str) -> list[str]:
@@ -60,11 +52,8 @@ def _check_staging(command: ChangeCommand, version: str) -> list[str]:
     unready = sorted(name for names in causes.values() for name in names)
     details = escape_text(format_list([f"{format_list(names)} ({cause})" for cause, names in causes.items()]))
     # Half of the members beyond a quorum, since boxes can fail during the switch.
-    required_count, ready_count = (
-        math.ceil((len(roster.members) + roster.quorum_size) / 2),
-        len(roster.members) - len(unready),
-    )
-    if ready_count < required_count:
+    required_count = math.ceil((len(roster.members) + roster.quorum_size) / 2)
+    if (ready_count := len(roster.members) - len(unready)) < required_count:
         raise ChangeRefusedError(
             f"{ready_count} of {len(roster.members)} members are ready for release {version}, and an upgrade needs "
             f"{required_count}; not ready: {details}"

@@ -7,8 +7,9 @@ import random
 import socket
 import threading
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from contextlib import AsyncExitStack, closing, contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Any, Protocol
 
@@ -23,7 +24,6 @@ from hubfleet.api.server import serve_api
 from hubfleet.context import RestartRequiredError
 from hubfleet.dissemination.latest_model import LATEST_MODEL_PATH
 from hubfleet.errors import ConfigurationError
-from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.peer.peer import Peer
 from hubfleet.peer.startup import check_migration
@@ -89,68 +89,44 @@ def run_peer(
     arguments = [str(directory.path.absolute()), f"--log-level={log_level.lower()}"]
     arguments += [f"--trainer={trainer_spec}"] if trainer_spec else []
     installation = LocalInstallation(releases_directory or directory.path / "releases", arguments)
-    with directory.lock(), _create_shutdown_timer() as start_timer:
+    serve_peer = partial(_serve_peer, directory, trainer_spec, settings, observer, installation)
+    with directory.lock(), _create_shutdown_timer() as timer:
         start_ledger = None
-        while True:
+        while timer.ident is None:
             try:
-                serving = _serve_peer(
-                    directory,
-                    LocalDisk(directory.data_path),
-                    trainer_spec,
-                    settings,
-                    observer,
-                    start_ledger,
-                    installation,
-                )
-                uvloop.run(run_until_signal(serving, start_timer))
+                serving = serve_peer(LocalDisk(directory.data_path), start_ledger)
+                uvloop.run(run_until_signal(serving, timer.start))
                 break
             except RestartRequiredError as error:
                 logger.warning("restarting: %s", error)
                 start_ledger = error.start_ledger
             except SwitchRequiredError as error:
-                logger.warning("%s", error)
-                installation.execute_release(error.release)
+                if timer.ident is None:  # A stop signal may have arrived while the peer was ending.
+                    logger.warning("%s", error)
+                    installation.execute_release(error.release)
     logger.info("stopped")
 
 
-def check_peer(peer_directory: Path, trainer_spec: str | None) -> None:
+async def check_peer(peer_directory: Path, trainer_spec: str | None) -> None:
     """Raise ConfigurationError if run_peer would. This only reads, so the peer may be running."""
-    directory = PeerDirectory(peer_directory)
-    if trainer_spec is not None:
-        validate_trainer_spec(trainer_spec)
-
-    async def read_store() -> None:
-        with closing(LocalDisk(directory.data_path)) as disk:
-            peer = _create_peer(
-                directory,
-                _create_network(directory),
-                disk,
-                directory.read_keyring(),
-                directory.read_genesis(),
-            )
-            await peer.components.state.load()
-            await peer.components.store.load()
-            await check_migration(peer.components)
-
-    uvloop.run(read_store())
+    config = (directory := PeerDirectory(peer_directory)).config
+    with closing(LocalDisk(directory.data_path)) as disk:
+        peer, _ = await _create_peer(directory, disk, directory.read_keyring(), None)
+        if trainer_spec is not None:
+            TrainingRunner(peer, trainer_spec, config.name, config.site, config.trainer_settings)
+        await peer.components.state.load()
+        await peer.components.store.load()
+        await check_migration(peer.components)
 
 
-def _create_network(directory: PeerDirectory) -> TlsNetwork:
+async def _create_peer(
+    directory: PeerDirectory, disk: LocalDisk, keyring: Keyring, start_ledger: Ledger | None
+) -> tuple[Peer, TlsNetwork]:
     credential_paths = directory.ca_path, directory.certificate_path, directory.key_path
-    return TlsNetwork(directory.config.listen_address, *credential_paths)
-
-
-def _create_peer(
-    directory: PeerDirectory,
-    network: TlsNetwork,
-    disk: LocalDisk,
-    keyring: Keyring,
-    genesis: Genesis,
-    start_ledger: Ledger | None = None,
-) -> Peer:
-    return Peer(
+    network = await disk.run(lambda: TlsNetwork(directory.config.listen_address, *credential_paths))
+    peer = Peer(
         directory.config.peer_id,
-        genesis,
+        await disk.run(directory.read_genesis),
         directory.read_initial_model,
         network,
         disk,
@@ -160,11 +136,12 @@ def _create_peer(
         directory.sync_files,
         start_ledger,
     )
+    return peer, network
 
 
 @contextmanager
-def _create_shutdown_timer() -> Iterator[Callable[[], None]]:
-    """Yield a function after whose call the block must end within SHUTDOWN_TIMEOUT_SECONDS, or the process exits.
+def _create_shutdown_timer() -> Iterator[threading.Thread]:
+    """Yield a thread after whose start the block must end within SHUTDOWN_TIMEOUT_SECONDS, or the process exits.
 
     No signal interrupts a thread in a hung disk operation. The exit is as safe as a crash, and the kernel holds the
     lock of the peer directory until that thread has ended.
@@ -180,29 +157,27 @@ def _create_shutdown_timer() -> Iterator[Callable[[], None]]:
             os._exit(1)
 
     try:
-        yield lambda: threading.Thread(target=exit_after_timeout, daemon=True).start()
+        yield threading.Thread(target=exit_after_timeout, daemon=True)
     finally:
         is_finished.set()
 
 
 async def _serve_peer(
     directory: PeerDirectory,
-    disk: LocalDisk,
     trainer_spec: str | None,
     trainer_settings: Mapping[str, Any],
     observer: PeerObserver | None,
-    start_ledger: Ledger | None,
     installation: LocalInstallation,
+    disk: LocalDisk,
+    start_ledger: Ledger | None,
 ) -> None:
     """Closes disk. No file is read on the event loop, which must handle a stop signal if the disk hangs."""
     config = directory.config
     async with AsyncExitStack() as resources:
         resources.callback(disk.close)
         keyring = await disk.run(lambda: open_keyring(directory))
-        network = await disk.run(lambda: _create_network(directory))
+        peer, network = await _create_peer(directory, disk, keyring, start_ledger)
         resources.callback(network.close)
-        genesis = await disk.run(directory.read_genesis)
-        peer = _create_peer(directory, network, disk, keyring, genesis, start_ledger)
         switch = UpgradeSwitch(peer, network, installation)
         # A box that lacks an address of peer.toml may have changed it, or be the wrong box for a new directory.
         is_new = not await disk.run((directory.data_path / LATEST_MODEL_PATH).exists)

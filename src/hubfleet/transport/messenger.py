@@ -94,6 +94,8 @@ class Messenger:
         """Returns the peers to which an outbound-only site keeps connections."""
         self.on_dial_ended: Callable[[int, float], None] = lambda peer_id, seconds: None
         """Receives the duration of each open_channel call that succeeds or times out."""
+        self.check_dial_rate: Callable[[], None] = lambda: None
+        """Called for each open_channel, which it can fail with ConnectionError."""
         self.may_redial: Callable[[int], bool] = lambda peer_id: True
         """Returns whether a request may dial a peer whose latest dial has failed."""
         self.accepts_unknown_sender: Callable[[Channel, str], bool] = lambda channel, type_name: False
@@ -284,6 +286,7 @@ class Messenger:
 
     async def open_channel(self, peer_id: int) -> Channel:
         """Dial a connection that is not pooled. Raises OSError."""
+        self.check_dial_rate()
         start_time = get_time()
         try:
             channel = await self.black_holes.open_channel(peer_id)

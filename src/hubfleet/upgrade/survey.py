@@ -37,13 +37,12 @@ class GetReleases(Message, frozen=True):
 class Releases(Message, frozen=True):
     flood_id: tuple[int, int]
     reports: dict[PeerId, ReleaseReport]
-    """Empty from a peer whose check is still running."""
-    outdated: dict[PeerId, str]
-    """UpgradeSwitch.get_outdated_peers. Such a peer may have no link to report on."""
+    running: dict[PeerId, str]
+    """The release of each peer whose check is unfinished, or that may have no link because of its wire version."""
 
 
 def _merge_responses(first: Releases, second: Releases) -> Releases:
-    return Releases(first.flood_id, first.reports | second.reports, first.outdated | second.outdated)
+    return Releases(first.flood_id, first.reports | second.reports, first.running | second.running)
 
 
 class ReleaseSurvey:
@@ -60,7 +59,7 @@ class ReleaseSurvey:
         context.messenger.subscribe(Releases, self._on_response)
 
     async def collect_reports(self) -> dict[int, ReleaseReport]:
-        """Flood once per heartbeat, until the live peers of the latest record have reported or nobody responds."""
+        """Flood once per heartbeat, until every peer that is known to run has reported, or nobody responds."""
         context, survey_id = self._context, self._context.rng.getrandbits(63)
         self._responses[survey_id] = Releases((survey_id, 0), {}, {})
 
@@ -73,13 +72,12 @@ class ReleaseSurvey:
                 self._on_request(None, GetReleases((survey_id, index), encode_bitmap(reported)))
                 await self._received.wait_until(lambda: not get_missing_peers(), context.heartbeat_interval)
                 merged = self._responses[survey_id]
-                if merged is earlier or not get_missing_peers() & (
-                    context.ledger.expected_peers | 1 << context.peer_id
-                ):
+                expected_peers = context.ledger.expected_peers | make_bitmap(merged.running)
+                if merged is earlier or not get_missing_peers() & expected_peers:
                     break
         finally:
             del self._responses[survey_id]
-        return {key: ReleaseReport(release) for key, release in merged.outdated.items()} | merged.reports
+        return {key: ReleaseReport(release) for key, release in merged.running.items()} | merged.reports
 
     def _on_request(self, parent: Channel | None, request: GetReleases) -> None:
         if request.flood_id in self._floods:
@@ -96,15 +94,13 @@ class ReleaseSurvey:
             self._context.tasks.spawn(self._send_report(request.flood_id, self._check))
 
     async def _check_releases(self) -> dict[str, str | None]:
-        installation = self._installation
-        return {
-            str(item): await installation.check_release(item) for item in await installation.list_releases()
-        }
+        releases = await self._installation.list_releases()
+        return {str(release): await self._installation.check_release(release) for release in releases}
 
     async def _send_report(
         self, flood_id: tuple[int, int], check: asyncio.Task[dict[str, str | None]]
     ) -> None:
-        peer, reports = self._peer, {}
+        peer, reports, running = self._peer, {}, self._peer.get_outdated_peers()
         if (await asyncio.wait([check], timeout=self._context.heartbeat_interval / 4))[0]:
             errors = "; ".join(f"{release}: {error}" for release, error in check.result().items() if error)
             reports[self._context.peer_id] = ReleaseReport(
@@ -114,7 +110,9 @@ class ReleaseSurvey:
                 peer.trainer_version and peer.trainer_version[:MAX_TEXT_LENGTH],
                 peer.components.catch_up.is_voter,
             )
-        self._on_response(None, Releases(flood_id, reports, peer.get_outdated_peers()))
+        else:
+            running[self._context.peer_id] = str(peer.release)
+        self._on_response(None, Releases(flood_id, reports, running))
 
     def _on_response(self, channel: Channel | None, response: Releases) -> None:
         if convergecast := self._floods.get(response.flood_id):

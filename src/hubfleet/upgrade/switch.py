@@ -12,6 +12,7 @@ from functools import partial
 from typing import Protocol
 
 from hubfleet.peer.peer import Peer
+from hubfleet.runtime.rate_limit import RateLimiter
 from hubfleet.runtime.tasks import Signal, get_time, run_concurrently
 from hubfleet.storage.durable import NewerStoreError, replace_file
 from hubfleet.transport.admission import Access
@@ -21,10 +22,12 @@ from hubfleet.upgrade.proof import Proof, Release, decode_greeting, decode_relea
 logger = logging.getLogger(__name__)
 
 PROOF_PATH = "upgrade"
+"""One byte, which is 1 once the release has passed its check, and the proof. No release may change this format."""
 RETRY_HEARTBEATS = 5
 OUTDATED_HEARTBEATS = 30
 """How long get_outdated_peers lists a peer after its latest connection."""
 MAX_OUTDATED_COUNT = 8
+OUTDATED_DIALS_PER_SECOND = 0.5
 
 
 class Installation(Protocol):
@@ -58,9 +61,11 @@ class UpgradeSwitch:
         self._checked_version = 0
         """The ledger's changes below this roster version have been searched for an order."""
         self._outdated: dict[int, tuple[Release, float]] = {}
+        self._dial_limiter = RateLimiter(OUTDATED_DIALS_PER_SECOND, burst_size=8)
         self._changed = Signal(context.roster_changed)
         self._set_proof(self.proof)
         network.on_greeting = self._on_greeting
+        context.messenger.check_dial_rate = self._check_dial_rate
         peer.release, peer.get_outdated_peers = str(installation.running), self.get_outdated_peers
 
     async def run_peer(self) -> None:
@@ -80,15 +85,23 @@ class UpgradeSwitch:
         oldest_time = get_time() - OUTDATED_HEARTBEATS * self._context.heartbeat_interval
         return {key: str(release) for key, (release, time) in self._outdated.items() if time > oldest_time}
 
+    def _check_dial_rate(self) -> None:
+        """A version check fails only after the handshake, so Links would otherwise redial at the link's full rate."""
+        is_refused = self.proof.release > self._installation.running and not self._peer.is_quorum_heard()
+        if is_refused and not self._dial_limiter.admit_event(None, get_time()):
+            raise ConnectionError("this peer is not upgraded, and has exceeded OUTDATED_DIALS_PER_SECOND")
+
     async def _load_proof(self) -> None:
         context = self._context
         reading = asyncio.ensure_future(context.disk.run(partial(context.disk.read, PROOF_PATH)))
         if not (await asyncio.wait([reading], timeout=context.heartbeat_interval))[0]:
             await context.messenger.open_listener()  # As in open_store.
         with suppress(OSError):
-            if (proof := Proof(await reading)).find_witness(context.keyring):
+            if (proof := Proof((data := await reading)[1:])).find_witness(context.keyring):
                 self._set_proof(proof)
                 self._saved_release = proof.release
+                if data[0] == 1 and proof.release in await self._installation.list_releases():
+                    raise SwitchRequiredError(proof.release)
 
     def _set_proof(self, proof: Proof) -> None:
         self.proof = proof
@@ -136,14 +149,15 @@ class UpgradeSwitch:
         proof, disk, error = self.proof, self._context.disk, None
         try:
             if self._saved_release < proof.release:
-                await disk.run(partial(replace_file, disk, PROOF_PATH, proof.data))
+                await disk.run(partial(replace_file, disk, PROOF_PATH, b"\0" + proof.data))
                 self._saved_release = proof.release
+            if proof.release > self._installation.running:
+                error = await self._installation.check_release(proof.release)
+                if not error:
+                    await disk.run(partial(replace_file, disk, PROOF_PATH, b"\1" + proof.data))
+                    raise SwitchRequiredError(proof.release)
         except OSError as write_error:
             error = f"cannot write data/{PROOF_PATH}: {write_error}"
-        if proof.release > self._installation.running and not error:
-            error = await self._installation.check_release(proof.release)
-            if not error:
-                raise SwitchRequiredError(proof.release)
         if error:
             error = f"round {proof.round} has upgraded the fleet to release {proof.release}: {error}"
             if error != self._peer.upgrade_error:
