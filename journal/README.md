@@ -116,6 +116,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Control traffic of short rounds delays a slow site (reduced, still open)](control-traffic-delayed-a-slow-site.md)
 - [Lookups of a lost site's names blocked every dial](dns-timeouts.md)
 - [No limit on inbound overlay links](inbound-link-limit.md)
+- [Outbound-only sites](outbound-only-sites.md)
 - [One timeout was taken for a wrong MTU](interrupted-black-hole-diagnosis.md)
 - [Paths that drop only large packets](black-holes.md)
 - [Slow links, and link rates that are missing or wrong](slow-links.md)

@@ -11,7 +11,7 @@ from simulator.network import VirtualNetwork
 class Connectivity:
     """Two hosts are connected if a chain of healthy hosts joins them, each hop working in both directions.
 
-    Two sites behind NAT have no hop between them.
+    A host behind NAT has a hop to another site only if it can dial an address that its own roster lists.
     """
 
     def __init__(self, hosts: Sequence[Host], network: VirtualNetwork, membership: Membership) -> None:
@@ -69,9 +69,16 @@ class Connectivity:
             self._quorum_size - 1
         ]
 
+    def _can_dial(self, source_id: int, target_id: int) -> bool:
+        network, source, target = self._network, self._hosts[source_id], self._hosts[target_id]
+        if source_id not in network.nat_peers or target_id in network.nat_peers:
+            return network.can_dial(source_id, target_id)
+        member = source.ledger.roster.by_id.get(target_id)
+        return member is not None and member.address == target.member.address
+
     def _find_majority(self, peer_ids: list[int], is_adjacent: Callable[[int, int], bool]) -> set[int]:
         """Return the connected component of at least quorum_size of peer_ids, or an empty set."""
-        can_dial = self._network.can_dial
+        can_dial = self._can_dial
         while len(peer_ids) >= self._quorum_size:
             component = [peer_ids.pop()]
             for member in component:

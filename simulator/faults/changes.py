@@ -225,6 +225,8 @@ class ChangeFaults:
         added = self._operator.list_spares()[: fields.get("added_count", 0)]
         if via is None or not self._can_change(fields.get("removed", []), added):
             return False
+        if context.fleet.network.nat_peers and not self._keeps_first_address(fields):
+            return False
         if (fields.get("settings") or via.ledger.roster.settings).has_remote_acknowledgement:
             members = (
                 *via.ledger.roster.members,
@@ -242,6 +244,13 @@ class ChangeFaults:
                 host.start()  # Before it is enrolled.
         return True
 
+    def _keeps_first_address(self, fields: dict[str, Any]) -> bool:
+        """Return whether a wiped host behind NAT can still dial a member of the first roster, as the manual asks."""
+        fleet = self._context.fleet
+        changed_ids = {item.id for item in (*fields.get("removed", ()), *fields.get("updated", ()))}
+        kept = (host for host in fleet.hosts if host.id not in changed_ids | fleet.network.nat_peers)
+        return any(host.member in fleet.roster.members for host in kept)
+
     def _accept_update_loss(self, request: Request) -> None:
         """Usually repeat a refused command with the option that the refusal names."""
         context, fleet = self._context, self._context.fleet
@@ -257,8 +266,6 @@ class ChangeFaults:
         Saved rounds and updates are not protected here: the fleet must hand them over, or refuse the change.
         """
         staying = self._context.fleet.list_other_hosts(removed)
-        if self._context.fleet.network.nat_peers.issuperset(host.id for host in (*staying, *added)):
-            return False  # The command refuses a fleet without a dialable site.
         intact_count = sum(host.is_intact and host.has_joined for host in staying)
         return len(staying) >= MIN_MEMBER_COUNT and 2 * intact_count > max(5, len(staying) + len(added))
 
