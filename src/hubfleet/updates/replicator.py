@@ -133,8 +133,14 @@ class UpdateReplicator:
             item: first_probe if item == replicas[0] else context.tasks.spawn(probe_peer(item))
             for item in sorted(dict.fromkeys(replicas + site), key=lambda item: not context.is_in_site(item))
         }
-        await asyncio.wait(probes.values(), timeout=context.settings.request_timeout)
-        return [item for item, probe in probes.items() if probe.done() and probe.result()] or replicas
+        for timeout in (
+            FAN_OUT_HEARTBEATS * context.heartbeat_interval / 2,
+            context.settings.request_timeout,
+        ):
+            await asyncio.wait(probes.values(), timeout=timeout)
+            if responsive := [item for item, probe in probes.items() if probe.done() and probe.result()]:
+                return responsive
+        return replicas
 
     async def _keep_copy_on(self, entry: Entry, replicas: list[int], may_forward: bool = False) -> bool:
         """Repeat the offer for as long as one of replicas confirms it. Return whether it ever did."""
