@@ -30,6 +30,19 @@ def test_hubs_are_in_fast_sites_from_round_1_and_rotate(seed):
         assert all(first.isdisjoint(second) for first, second in itertools.pairwise(rounds))
 
 
+def test_hub_of_a_large_site_relays_no_update():
+    settings = Settings(round_period=0.0, collect_timeout=15.0, hub_count=2)
+    config = FleetConfig(
+        create_sites(7, 7, 7, 7), settings, training_time=0.1, irregular_update_probability=0.0
+    )
+    with Simulation(config) as simulation:
+        simulation.start_all()
+        for number in range(2, 8):
+            simulation.wait_for_round(number, simulation.hosts)
+            for hub in list_hub_ids(simulation, number):
+                assert simulation.hosts[hub].peer.components.routes.get_tree(number - 1).list_senders() == []
+
+
 @pytest.mark.parametrize("seed", SEEDS)
 def test_all_peers_report_the_hubs_that_work_with_the_same_frequencies(seed):
     settings = Settings(round_period=200.0, collect_timeout=15.0, hub_count=3)

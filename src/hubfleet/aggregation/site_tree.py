@@ -3,28 +3,19 @@
 The site's peers are shuffled with the base round as the seed, and laid out as a heap. Each peer copies
 its own update to its parent, which is both its second replica and its relay. The root has no parent, so
 it copies its update to its first child. A relay sends its sum to its parent, and the root to the hubs.
-
-A hub is too busy to relay. The peers of a site agree on their gateways, among which hubs are elected, but not always
-on the hubs. So a site that can have a hub puts its gateways last.
 """
 
 from collections.abc import Sequence
 
 from hubfleet.ledger.ranking import shuffle_peers
-from hubfleet.overlay.gateways import GATEWAY_COUNT
 
 FAN_IN = 8
 FALLBACK_COUNT = 3  # Peers to try after the ancestors, before leaving the site.
-MIN_ROTATING_COUNT = 3  # With fewer peers besides the gateways, the relays' disks would wear too unevenly.
 
 
 class SiteTree:
-    def __init__(
-        self, site: Sequence[int], base_round: int, peer_id: int, can_have_hub: bool = False
-    ) -> None:
+    def __init__(self, site: Sequence[int], base_round: int, peer_id: int) -> None:
         self.order = shuffle_peers(site, base_round)
-        if can_have_hub and len(site) >= GATEWAY_COUNT + MIN_ROTATING_COUNT:
-            self.order = sorted(self.order, key=sorted(site)[:GATEWAY_COUNT].__contains__)
         self._index = self.order.index(peer_id)
 
     def list_ancestors(self) -> list[int]:

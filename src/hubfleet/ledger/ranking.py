@@ -13,6 +13,11 @@ def mix_seed(seed: int, value: int) -> int:
     return mixed ^ mixed >> 31
 
 
+def get_shuffle_key(seed: int, peer_id: int) -> int:
+    """Return the value by which shuffle_peers sorts peer_id."""
+    return mix_seed(mix_seed(0, seed), peer_id)
+
+
 def shuffle_peers(peer_ids: Iterable[int], seed: int) -> list[int]:
     seed = mix_seed(0, seed)
     return sorted(peer_ids, key=lambda peer_id: mix_seed(seed, peer_id))

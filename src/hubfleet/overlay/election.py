@@ -19,9 +19,10 @@ from typing import Annotated
 import msgspec
 
 from hubfleet.ledger.bitmap import list_bits
-from hubfleet.ledger.ranking import mix_seed
+from hubfleet.ledger.ranking import get_shuffle_key, mix_seed
 from hubfleet.ledger.record import RoundNumber
 from hubfleet.ledger.roster import PeerId, Roster
+from hubfleet.overlay.gateways import GATEWAY_COUNT
 from hubfleet.transport.channel import Message
 
 BACKUP_COUNT = 4  # The entries of a cache beyond roster.hub_count.
@@ -263,8 +264,14 @@ class Election:
         return {self._get_site(item.peer_id) for item in self._descriptors.values() if matches(item.status)}
 
     def _get_tie_break(self, peer_id: int) -> tuple[int, int]:
-        """The site's value comes first, so that a site's chance does not grow with its number of peers."""
+        """The site's value comes first, so that a site's chance does not grow with its number of peers.
+
+        A hub is too busy to relay, so a large site's first attempt prefers the leaves of the round's SiteTree.
+        """
         if peer_id not in self._tie_breaks:
-            first_peer_id = self.roster.by_site[self.roster.by_id[peer_id].site][0]
-            self._tie_breaks[peer_id] = mix_seed(self._seed, first_peer_id), mix_seed(~self._seed, peer_id)
+            site = self.roster.by_site[self.roster.by_id[peer_id].site]
+            value = mix_seed(~self._seed, peer_id)
+            if len(site) > GATEWAY_COUNT and not self.attempt:
+                value = -get_shuffle_key(self.round - 1, peer_id)
+            self._tie_breaks[peer_id] = mix_seed(self._seed, site[0]), value
         return self._tie_breaks[peer_id]

@@ -4,7 +4,6 @@ from collections import Counter
 import pytest
 
 from hubfleet.aggregation.site_tree import FAN_IN, SiteTree
-from hubfleet.overlay.gateways import select_gateways
 
 SITE_SIZES = [2, 3, FAN_IN + 1, FAN_IN + 2, 73, 74, 200]
 
@@ -62,14 +61,6 @@ def test_failed_parent_is_replaced_by_the_grandparent_and_a_failed_root_by_its_f
 
 def test_root_rotates_with_the_base_round():
     assert {SiteTree(range(5), base_round, 0).order[0] for base_round in range(40)} == set(range(5))
-
-
-@pytest.mark.parametrize("peer_count", [9, 10, 17, 87])
-def test_gateways_of_a_site_that_can_have_a_hub_relay_nothing(peer_count):
-    site = range(peer_count)
-    for base_round in range(20):
-        for gateway in select_gateways(site, live_peers=-1):
-            assert SiteTree(site, base_round, gateway, can_have_hub=True).list_senders() == []
 
 
 def test_only_peer_of_a_site_has_no_route_inside_it():
