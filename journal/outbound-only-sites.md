@@ -44,6 +44,9 @@ links. Only its own end sends the keepalives, so the idle timeout still closes t
 `start` counted 4 of the 6 running peers in its test. The guess that `recover` needs them too was wrong: its test passes
 without them, probably because a candidate coordinator builds a tree without a quorum.
 
+A request to a site without power first failed after 10.3 s, since each route waited on its own stale connection. A connection
+from behind NAT that has missed its keepalives is now no route, which gives 5.3 s, about the timeout of a dial.
+
 ## Rounds on real processes
 
 24 peers in 12 sites, compact, on 32 idle cores. The 5 slow sites are behind nftables masquerading with a conntrack timeout of

@@ -129,6 +129,17 @@ def test_request_to_a_stopped_peer_is_not_reported_as_its_refusal():
             measure_request(simulation, simulation.hosts[-1], target)
 
 
+def test_request_to_a_site_without_power_does_not_wait_for_each_route():
+    with run_fleet((1, 1, 1), (1, 2), round_period=300.0) as simulation:
+        simulation.run_for(60.0)
+        (target := simulation.hosts[3]).lose_power()
+        simulation.run_for(12.0)
+        start_time = simulation.now
+        with pytest.raises(ConnectionError, match="no route"):
+            measure_request(simulation, simulation.hosts[-1], target)
+        assert simulation.now - start_time < 1.5 * simulation.settings.request_timeout
+
+
 def test_outbound_only_majority_commits_without_any_dialable_peer():
     with run_fleet((1, 1), (5,)) as simulation:
         for host in simulation.hosts[:2]:

@@ -419,7 +419,11 @@ class Messenger:
         channel = self._pool.get(peer_id)
         if channel is None or not channel.is_open or channel.has_timed_out:
             return None
-        return channel if channel.is_busy or get_time() - channel.received_time < MAX_REUSE_SECONDS else None
+        # An outbound-only peer sends keepalives. Without this limit, each route to a dead one would cost a timeout.
+        max_idle_seconds = (
+            MAX_REUSE_SECONDS if self._directory.is_dialable(peer_id) else 2 * self.request_timeout
+        )
+        return channel if channel.is_busy or get_time() - channel.received_time < max_idle_seconds else None
 
     def _find_fallback_link(self, peer_id: int) -> Channel | None:
         """Return a link to a peer that cannot be dialled. Otherwise links carry no payloads, which delay heartbeats."""
