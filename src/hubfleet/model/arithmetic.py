@@ -83,13 +83,6 @@ def accumulate_float32(total: Array, coefficient: float, values: Array) -> None:
         total[block] += products
 
 
-def accumulate_float64(total: Array, coefficient: float, values: Array) -> None:
-    """Add coefficient * values to total. Each step saturates, since opposite infinities would give NaN."""
-    with np.errstate(over="ignore"):
-        total += values * coefficient
-    total.clip(-FLOAT64_MAX, FLOAT64_MAX, out=total)
-
-
 class Float64Sum:
     """A weighted sum of float64 arrays. A mean stays within the range of its terms, so that of equal ones is exact."""
 
@@ -99,7 +92,9 @@ class Float64Sum:
         self._coefficients: list[float] = []
 
     def add_term(self, coefficient: float, values: Array) -> None:
-        accumulate_float64(self._total, coefficient, values)
+        with np.errstate(over="ignore"):
+            self._total += values * coefficient
+        self._total.clip(-FLOAT64_MAX, FLOAT64_MAX, out=self._total)  # Opposite infinities would give NaN.
         np.minimum(self._minimum, values, out=self._minimum)
         np.maximum(self._maximum, values, out=self._maximum)
         self._coefficients.append(coefficient)
@@ -126,7 +121,7 @@ def subtract_floats(values: Array, base: Array, output: Array) -> None:
 
 
 def add_values(base: Array, delta: Array, output: Array, round_number: int, first_index: int) -> None:
-    """Call add_floats or add_integers. output shares no memory with base."""
+    """Call add_floats or add_integers for one non-empty block. output shares no memory with base."""
     if is_float_dtype(base.dtype):
         add_floats(base, delta, output, round_number, first_index)
     else:
@@ -139,20 +134,18 @@ def add_floats(base: Array, delta: Array, output: Array, round_number: int, firs
     A 16-bit base is the part of one tensor from first_index, and round_number selects its dither.
     """
     limit = BFLOAT16_MAX if is_bfloat16(base.dtype) else float(np.finfo(base.dtype).max)
-    scratch = None if base.dtype == delta.dtype else np.empty(min(len(base), BLOCK_LENGTH), np.float64)
+    total = output if base.dtype == delta.dtype else np.empty(len(base), np.float64)
     with np.errstate(over="ignore", invalid="ignore"):
-        for block in iterate_blocks(len(base)):
-            total = output[block] if scratch is None else scratch[: block.stop - block.start]
-            # Unlike base + delta, base - (0 - delta) keeps a base of -0.0 where delta is 0.
-            np.subtract(0, delta[block], out=total)
-            np.subtract(base[block], total, out=total, dtype=total.dtype)
-            if not -limit <= total.min() <= total.max() <= limit:
-                if np.isnan(total).any():
-                    raise ValueError("the model or the delta contains a NaN")
-                total.clip(-limit, limit, out=total)
-            if scratch is not None:
-                indices = slice(first_index + block.start, first_index + block.stop)
-                output[block] = _round_with_dither(total, base.dtype, compute_dither(indices, round_number))
+        # Unlike base + delta, base - (0 - delta) keeps a base of -0.0 where delta is 0.
+        np.subtract(0, delta, out=total)
+        np.subtract(base, total, out=total, dtype=total.dtype)
+        if not -limit <= total.min() <= total.max() <= limit:
+            if np.isnan(total).any():
+                raise ValueError("the model or the delta contains a NaN")
+            total.clip(-limit, limit, out=total)
+        if total is not output:
+            dither = compute_dither(slice(first_index, first_index + len(base)), round_number)
+            output[:] = _round_with_dither(total, base.dtype, dither)
 
 
 def compute_dither(indices: slice, round_number: int) -> Array:
@@ -216,12 +209,11 @@ def add_integers(base: Array, delta: Array, output: Array) -> None:
     """Store base + round(delta) in output, exactly and saturating. Raises ValueError for a NaN."""
     minimum, maximum = get_integer_range(base.dtype)
     bias, span = _get_bias(base.dtype), np.uint64(maximum - minimum)
-    for block in iterate_blocks(len(base)):
-        if np.isnan(delta[block]).any():
-            raise ValueError("the delta contains a NaN")
-        rounded = _round_half_to_even(np.abs(delta[block]))
-        overflows = rounded >= 2.0**64
-        magnitude = np.where(overflows, span, np.where(overflows, 0, rounded).astype(np.uint64))
-        old = base[block].astype(np.uint64) + bias
-        raised, lowered = old + np.minimum(magnitude, span - old), old - np.minimum(magnitude, old)
-        output[block] = np.where(delta[block] > 0, raised, lowered) - bias
+    if np.isnan(delta).any():
+        raise ValueError("the delta contains a NaN")
+    rounded = _round_half_to_even(np.abs(delta))
+    overflows = rounded >= 2.0**64
+    magnitude = np.where(overflows, span, np.where(overflows, 0, rounded).astype(np.uint64))
+    old = base.astype(np.uint64) + bias
+    raised, lowered = old + np.minimum(magnitude, span - old), old - np.minimum(magnitude, old)
+    output[:] = np.where(delta > 0, raised, lowered) - bias

@@ -1,0 +1,48 @@
+"""A hub sums rounded batches as they arrive. Simulation.finish checks the weights of every round."""
+
+import asyncio
+import io
+
+from hubfleet.aggregation import running_sum
+from hubfleet.ledger.roster import Precision, Settings
+from simulator import Simulation, create_sites
+from tests.simulation.fleets import create_config, find_host_with_role, run_to_round
+from tests.simulation.test_faulty_machines import list_accused
+
+SETTINGS = Settings(round_period=0.0, collect_timeout=180.0, precision=Precision.COMPACT)
+CONFIG = create_config(create_sites(2, 2, 2, 1), settings=SETTINGS, dense_value_count=2**16)
+
+
+def test_hub_reads_no_ordinary_batch_after_the_close(monkeypatch):
+    compute_sum, term_counts = running_sum.RunningSum.compute_sum, []
+
+    def compute_without_reads(self, terms, read_chunk):
+        term_counts.append(len(terms))
+        return compute_sum(self, terms, None)
+
+    monkeypatch.setattr(running_sum.RunningSum, "compute_sum", compute_without_reads)
+    with Simulation(CONFIG, 1) as simulation:
+        run_to_round(simulation, 2)
+        monkeypatch.undo()
+        chunk_count = len(simulation.hosts[0].peer.components.vector_store.chunk_layout.chunks)
+        simulation.finish()
+    assert len(term_counts) > 1.5 * chunk_count and set(term_counts) == {4}
+
+
+def test_wrong_running_sum_is_not_committed_and_only_its_hub_is_named(monkeypatch):
+    accumulate_float32, timeline = running_sum.accumulate_float32, io.StringIO()
+    with Simulation(CONFIG, 1, timeline, True) as simulation:
+        run_to_round(simulation, 1)
+        simulation.run_for(1.0)
+        host = find_host_with_role(simulation, "hub")
+        host.has_had_hardware_fault = True
+
+        def accumulate_wrongly(total, coefficient, values):
+            is_faulty = asyncio._get_running_loop() is host.loop
+            accumulate_float32(total, coefficient * (0.99 if is_faulty else 1), values)
+
+        monkeypatch.setattr(running_sum, "accumulate_float32", accumulate_wrongly)
+        view = run_to_round(simulation, 2)
+        monkeypatch.undo()
+        simulation.finish()
+    assert (len(view.updates), list_accused(timeline)) == (7, [host.name])
