@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import io
+from unittest import mock
 
+from hubfleet.aggregation.transfer import SETTLED_REASON
 from hubfleet.ledger.roster import Settings
 from simulator import Simulation, Site
 from simulator.network import NetworkInterface
@@ -94,3 +96,23 @@ def test_neighbours_of_a_hung_trainer_make_every_round():
         for number in (3, 4):
             simulation.run_until(lambda number=number: number in simulation.history.views, 60, "a round")
             assert len(simulation.history.views[number].updates) == len(simulation.hosts) - 1
+
+
+def test_relay_that_learns_of_a_commit_before_its_sender_is_not_avoided():
+    with run_fleet(site_count=3, hub_count=2, round_number=1) as (simulation, timeline):
+        hubs = wait_for_heartbeat(simulation, lambda item: item.candidate).hubs
+        sender = next(host for host in simulation.hosts if host.id not in hubs)
+        components = sender.peer.components
+        with (
+            mock.patch.object(components.records, "commit") as commit,
+            mock.patch.object(components.records, "_list_later_sources", list),
+        ):
+            simulation.run_until(lambda: SETTLED_REASON in timeline.getvalue(), 3, "a refused offer")
+
+        async def commit_round(peer):
+            for call in commit.call_args_list:
+                components.records.commit(*call.args)
+            await asyncio.sleep(0.1)
+            return components.context.ledger.round, components.routes.get_skipped()
+
+        assert simulation.call_peer(sender, commit_round) == (2, set())

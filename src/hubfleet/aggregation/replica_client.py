@@ -7,7 +7,7 @@ from typing import NoReturn
 
 from hubfleet.aggregation.progress import StallMonitor
 from hubfleet.aggregation.routes import Routes
-from hubfleet.aggregation.transfer import Transfers
+from hubfleet.aggregation.transfer import SETTLED_REASON, Transfers
 from hubfleet.aggregation.vector_store import Entry, VectorKind
 from hubfleet.aggregation.weighted_sum import WeightedSum
 from hubfleet.context import PeerContext
@@ -103,7 +103,12 @@ class ReplicaClient:
             return await run_until_first(*monitors, repeat_offer(), detect_failure())
         except OSError as error:
             logger.debug("peer %d does not hold update %s: %s", replica, vector.manifest.updates[0].id, error)
-            self._routes.suspect(replica, error, start_time)
+            # A commit may reach the replica first. Avoiding it would split the site's batch of the next round.
+            if str(error) != SETTLED_REASON or not await context.ledger_changed.wait_until(
+                lambda: not all(map(context.ledger.settled.is_open, vector.manifest.keys)),
+                context.heartbeat_interval,
+            ):
+                self._routes.suspect(replica, error, start_time)
             return []
 
     async def _wait_for_failure(self, replica: int) -> int:

@@ -31,6 +31,7 @@ WAN_WORKER_COUNT = 4  # Fills the pacer's window, also while a download delays t
 LAN_BYTES_PER_SECOND = 125e6
 SLOW_UPLINK_FACTOR = 4
 DISK_ERROR_REASON = "this peer cannot write to its disk"
+SETTLED_REASON = "an update of this batch is already settled"
 
 
 class Offer(Message, frozen=True):
@@ -333,7 +334,7 @@ class Transfers:
         if offer.kind == VectorKind.BATCH and (conflicts := self.find_conflicts(offer.manifest)):
             return OfferReply(False, conflicts=tuple(conflicts)), b""
         if not self._vector_store.is_open(offer.manifest):
-            raise RefusedError("an update of this batch is already settled")
+            raise RefusedError(SETTLED_REASON)
         manifest = offer.manifest
         known = self._vector_store.get_entry(manifest, offer.kind)
         # A restart clears _removal_copies, so on a leaving peer any loaded update may be one.
