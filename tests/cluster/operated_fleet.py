@@ -29,6 +29,7 @@ class OperatedFleet:
             f"{site}-{number}": site for site, size in site_sizes.items() for number in range(1, size + 1)
         }
         self.names = list(self.site_by_peer)
+        self.outbound_only_sites = frozenset()
         self.addresses = {name: self.network.allocate_addresses(name) for name in self.names}
         self.clients = {name: AdminClient(api_address) for name, (_, api_address) in self.addresses.items()}
         self.stores = {name: Store(self.get_peer_directory(name)) for name in self.names}
