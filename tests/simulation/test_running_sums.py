@@ -1,4 +1,4 @@
-"""A hub sums rounded batches as they arrive. Simulation.finish checks the weights of every round."""
+"""A hub and a relay sum rounded batches as they arrive. Simulation.finish checks the weights of every round."""
 
 import asyncio
 import io
@@ -16,9 +16,11 @@ CONFIG = create_config(create_sites(2, 2, 2, 1), settings=SETTINGS, dense_value_
 def test_hub_reads_no_ordinary_batch_after_the_close(monkeypatch):
     compute_sum, term_counts = running_sum.RunningSum.compute_sum, []
 
-    def compute_without_reads(self, terms, read_chunk):
+    def compute_without_reads(self, terms, variances, read_chunk):
+        if not terms[0][1].is_shard:
+            return compute_sum(self, terms, variances, read_chunk)
         term_counts.append(len(terms))
-        return compute_sum(self, terms, None)
+        return compute_sum(self, terms, variances, None)
 
     monkeypatch.setattr(running_sum.RunningSum, "compute_sum", compute_without_reads)
     with Simulation(CONFIG, 1) as simulation:
@@ -27,6 +29,23 @@ def test_hub_reads_no_ordinary_batch_after_the_close(monkeypatch):
         chunk_count = len(simulation.hosts[0].peer.components.vector_store.chunk_layout.chunks)
         simulation.finish()
     assert len(term_counts) > 1.5 * chunk_count and set(term_counts) == {4}
+
+
+def test_relay_with_several_inputs_sums_them_on_arrival(monkeypatch):
+    compute_sum, term_counts = running_sum.RunningSum.compute_sum, []
+
+    def count_added_terms(self, terms, *arguments):
+        if not terms[0][1].is_shard:
+            term_counts.append(len(self.terms))
+        return compute_sum(self, terms, *arguments)
+
+    monkeypatch.setattr(running_sum.RunningSum, "compute_sum", count_added_terms)
+    with Simulation(
+        create_config(create_sites(8, 1), settings=SETTINGS, dense_value_count=2**16), 1
+    ) as simulation:
+        assert len(run_to_round(simulation, 2).updates) == 9
+        simulation.finish()
+    assert term_counts and min(term_counts) >= 4
 
 
 def test_wrong_running_sum_is_not_committed_and_only_its_hub_is_named(monkeypatch):

@@ -289,15 +289,7 @@ class ShardReducer:
         checksum = combine_checksums(
             [(pair, entry.manifest.get_checksum()) for pair, entry in pairs], store.calculator.are_statistics
         )
-        running_sums = store.prune_running_sums()
-
-        def finish_running_sums(read_chunks: Callable[[Entry, range], bytes]) -> Buffer:
-            total = b"".join(running_sums[index].compute_sum(pairs, read_chunks) for index in chunks)
-            return finish(chunks, store.codec.add_terms(chunks, [(1.0, total)], checksum, is_single=True))
-
         try:
-            if all(index in running_sums for index in chunks):
-                return await store.read_entries(finish_running_sums)
             return await sum_chunks(store, pairs, chunks, checksum, finish)
         except WrongSumError as error:
             raise RefusedError(str(error)) from error

@@ -183,15 +183,12 @@ class Relay:
             output.upload.remaining_share * total_count > sent_count and len(self._group_inputs(inputs)) == 1
         )
 
-    def _is_own_update(self, entry: Entry) -> bool:
-        return entry.kind == VectorKind.UPDATE and entry.manifest.updates[0].peer == self._context.peer_id
-
     def _admit_inputs(self) -> None:
         """An own update is relayed by its second replica."""
         for entry in self._vector_store.list_complete(VectorKind.UPDATE, VectorKind.BATCH):
             manifest = entry.manifest
             # A copy from store version 1 has no signature, and waits for its owner's offer.
-            if self._is_own_update(entry) or not manifest.signatures:
+            if self._vector_store.is_own_update(entry) or not manifest.signatures:
                 continue
             if self._admitted.keys().isdisjoint(manifest.keys) and self._is_valid(entry):
                 self._admitted.update({update.key: entry for update in manifest.updates})
@@ -248,7 +245,7 @@ class Relay:
                 return False
             if not self._admitted.keys().isdisjoint(entry.manifest.keys) or not self._is_valid(entry):
                 return False
-            if self._is_own_update(entry):  # It returns from its second replica.
+            if self._vector_store.is_own_update(entry):  # It returns from its second replica.
                 return bool(self._batch_barrier.get_contribution(group[0]))
             return not entry.is_complete and get_time() - entry.used_time < context.heartbeat_interval
 

@@ -1,4 +1,4 @@
-"""The sum of one chunk over the rounded batches that have arrived, so that a hub decodes few of them after the close.
+"""The sum of one chunk over the rounded batches that have arrived, so that few are decoded again for the sum.
 
 A batch is added with its sample count as its weight. At the close, the coefficient of an ordinary batch is its weight
 times a common factor, and any other batch is subtracted again. A batch is added only if float64 holds the new total
@@ -8,7 +8,7 @@ exactly, so neither the order of arrival nor a subtracted batch leaves a trace. 
 import math
 import statistics
 import threading
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from typing import Generic, NamedTuple, TypeVar
 
 import numpy as np
@@ -17,7 +17,7 @@ from hubfleet.aggregation.encoding import VectorCodec
 from hubfleet.codec.chunks import Piece
 from hubfleet.model.arithmetic import accumulate_float32
 from hubfleet.model.header import Array
-from hubfleet.model.layout import Coefficient
+from hubfleet.model.layout import Coefficient, expand_coefficient
 from hubfleet.runtime.buffers import Buffer
 
 KeyT = TypeVar("KeyT")
@@ -85,14 +85,21 @@ class RunningSum(Generic[KeyT]):
             if codes is not None:
                 accumulate_float32(total[(extent.start - self._offset) // 4 :], weight * step, codes)
 
+    def saves_reads(self, keys: Collection[KeyT]) -> bool:
+        """Return whether a sum of keys has more terms in _total than must be subtracted from it."""
+        return 2 * sum(key in self.terms for key in keys) > len(self.terms)
+
     def compute_sum(
-        self, terms: Sequence[tuple[tuple[float, float], KeyT]], read_chunk: Callable[[KeyT, range], Buffer]
+        self,
+        terms: Sequence[tuple[Coefficient, KeyT]],
+        variances: bytes,
+        read_chunk: Callable[[KeyT, range], Buffer],
     ) -> Buffer:
-        """Return the weighted sum of terms, whether or not they have been added. Raises WrongSumError."""
+        """Like VectorCodec.add_terms, whether or not terms have been added. variances is that of the sum's Checksum."""
         codec, chunks = self._codec, range(self._index, self._index + 1)
         with self._lock:
             total, added = self._total.copy(), dict(self.terms)
-        ratios = {key: pair[0] / added[key].weight for pair, key in terms if key in added}
+        ratios = {key: expand_coefficient(pair)[0] / added[key].weight for pair, key in terms if key in added}
         factor = statistics.median_low(ratios.values() or [0.0])
         exact_values = {
             key: added[key].exact_values
@@ -117,7 +124,8 @@ class RunningSum(Generic[KeyT]):
                 self._accumulate_codes(
                     total, -term.weight, codec.decode_pieces(chunks, [read_chunk(key, chunks)])
                 )
-        result = memoryview(codec.sum_twice(self._offset, iterate_terms()))
+        _, extents = codec.chunk_codec.split_ranges(chunks, variances)
+        result = memoryview(codec.sum_twice(self._offset, iterate_terms(), extents))
         for position, item in enumerate(slices):
             exact_terms = ((pair, exact_values[key][position]) for pair, key in terms)
             result[item] = codec.sum_twice(self._offset + item.start, exact_terms)

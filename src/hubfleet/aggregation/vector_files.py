@@ -1,6 +1,6 @@
 """The file of one vector: its encoded chunks from offset 0 and, for an update, its manifest at offset vector_size.
 
-The space between them is a hole, or has the content of a reused file. The digest of each block is in memory.
+The space between them is a hole. The digest of each block is in memory.
 """
 
 import asyncio
@@ -41,8 +41,8 @@ FIRST_SYNCING_STORE_VERSION = 3
 """Earlier versions named the file of an update before its fsync."""
 UPDATE_DIRECTORY = "updates"
 CHECKSUM_ERROR_REASON = "the vector does not match its checksum"
-MAX_RUNNING_SUM_BYTES = 32 * 2**20
-"""A small fleet has few batches and large shards, most chunks of which are therefore summed after the close."""
+MAX_RUNNING_SUM_BYTES = 160 * 2**20
+"""A running sum has twice the size of its chunk. Further chunks are summed when their sum is due."""
 
 
 class ReadBackError(CorruptionError):
@@ -81,6 +81,7 @@ class Entry:
     state: EntryState = EntryState.EMPTY
     is_loaded: bool = False
     """This update was read from the disk, so an earlier process may have acknowledged it."""
+    is_summed_on_arrival: bool = False
     is_unreadable: bool = False
     """The latest read has failed without showing damage, or hangs."""
     pending_rewrite: Callable[["Entry"], None] | None = None
@@ -94,6 +95,10 @@ class Entry:
     @property
     def key(self) -> tuple[bytes, VectorKind]:
         return self.manifest.id, self.kind
+
+    @property
+    def is_shard(self) -> bool:
+        return self.kind == VectorKind.SHARD
 
     @property
     def is_complete(self) -> bool:
@@ -117,8 +122,8 @@ class VectorFiles:
 
     def __init__(self, disk: Disk, codec: VectorCodec, peer_id: int) -> None:
         self.can_read = True
-        self.running_sums: dict[int, RunningSum[Entry]] = {}
-        """Of the entries of VectorKind.SHARD, by chunk index."""
+        self.running_sums: dict[tuple[bool, int], RunningSum[Entry]] = {}
+        """By Entry.is_shard and the chunk index."""
         self._peer_id = peer_id
         self._disk = disk
         self._codec = codec
@@ -158,7 +163,7 @@ class VectorFiles:
             with self._verification_lock, suppress(CorruptChunkError):
                 pieces = codec.decode_pieces(chunks, chunk_layout.split_chunks(chunks, data))
                 if codec.matches_checksum(chunks, pieces, checksum):
-                    if entry.kind == VectorKind.SHARD:
+                    if entry.is_summed_on_arrival:
                         self._add_to_running_sums(entry, pieces)
                     entry.verified_chunks.update(chunks)
                     continue
@@ -170,11 +175,11 @@ class VectorFiles:
     def _add_to_running_sums(self, entry: Entry, pieces: list[Piece]) -> None:
         sums, size = self.running_sums, self._codec.chunk_layout.chunk_size
         for index, group in itertools.groupby(pieces, lambda piece: piece.extent.start // size):
-            chunk, running_sum = list(group), sums.get(index)
+            chunk, running_sum = list(group), sums.get(key := (entry.is_shard, index))
             if any(piece.step for piece in chunk) and (
                 running_sum or 2 * size * len(sums) < MAX_RUNNING_SUM_BYTES
             ):
-                running_sum = running_sum or sums.setdefault(index, RunningSum(self._codec, index))
+                running_sum = running_sum or sums.setdefault(key, RunningSum(self._codec, index))
                 running_sum.add_term(entry, entry.manifest.sample_count, chunk)
 
     def read_blocks(self, entry: Entry, blocks: range) -> bytes:
@@ -204,7 +209,7 @@ class VectorFiles:
         if not manifest.encoding_digests:
             manifest = self._measure_update(manifest, vector)
         if path != name_update(manifest):
-            raise CorruptionError("a power loss undid the renaming of a reused file")
+            raise CorruptionError(f"{path} holds another update")
         entry = Entry(manifest, VectorKind.UPDATE, path, chunk_layout, used_time=0.0)
         entry.state, entry.is_loaded = EntryState.DURABLE, True
         entry.digests, entry.verified_chunks = dict(enumerate(digests)), set(chunk_layout.chunks)

@@ -21,7 +21,6 @@ from typing import Any
 from hubfleet.aggregation.encoding import VectorCodec, WrongSumError
 from hubfleet.aggregation.manifest import Manifest
 from hubfleet.aggregation.running_sum import RunningSum
-from hubfleet.aggregation.site_tree import FAN_IN
 from hubfleet.aggregation.vector_files import (
     CHECKSUM_ERROR_REASON,
     UPDATE_DIRECTORY,
@@ -51,7 +50,6 @@ from hubfleet.storage.durable import (
     is_damage,
     suppress_read_only,
 )
-from hubfleet.storage.spare_files import SpareFiles
 from hubfleet.store.round_store import compute_disk_timeout
 
 __all__ = ["CHECKSUM_ERROR_REASON", "UPDATE_DIRECTORY", "Entry", "VectorKind", "VectorStore"]
@@ -59,7 +57,7 @@ __all__ = ["CHECKSUM_ERROR_REASON", "UPDATE_DIRECTORY", "Entry", "VectorKind", "
 logger = logging.getLogger(__name__)
 
 SCRATCH_DIRECTORY = "scratch"
-SPARE_FILE_COUNT = FAN_IN + 2  # A relay holds its own update, its children's and possibly the root's.
+MIN_SUMMED_INPUT_COUNT = 3
 GARBAGE_COLLECTION_HEARTBEATS = 10
 UPDATE_CHECK_HEARTBEATS = 2
 MAX_RELOAD_HEARTBEATS = 32
@@ -104,7 +102,6 @@ class VectorStore:
         self._files = VectorFiles(context.disk, self.codec, context.peer_id)
         self._file_count = 0
         self._are_loaded_names_synced = True
-        self._spare_files = SpareFiles(context.disk, UPDATE_DIRECTORY, SPARE_FILE_COUNT, syncs_removal=False)
 
     @property
     def can_read(self) -> bool:
@@ -239,8 +236,26 @@ class VectorStore:
             directory = UPDATE_DIRECTORY if kind == VectorKind.UPDATE else SCRATCH_DIRECTORY
             entry = Entry(manifest, kind, f"{directory}/{self._file_count}{TEMPORARY_SUFFIX}", chunk_layout)
             self.entries[entry.key] = entry
+            self._select_summed_entries(entry)
         entry.used_time = get_time()
         return entry
+
+    def _select_summed_entries(self, new_entry: Entry) -> None:
+        """A relay with few inputs saves less time by a running sum than the page faults of its memory take."""
+        if new_entry.is_shard:
+            new_entry.is_summed_on_arrival = True
+            return
+        inputs = [
+            item
+            for item in self.entries.values()
+            if not (item.is_shard or self.is_own_update(item))
+            and item.manifest.base_round == new_entry.manifest.base_round
+        ]
+        for item in inputs:
+            item.is_summed_on_arrival = len(inputs) >= MIN_SUMMED_INPUT_COUNT
+
+    def is_own_update(self, entry: Entry) -> bool:
+        return entry.kind == VectorKind.UPDATE and entry.manifest.updates[0].peer == self._context.peer_id
 
     def _remove_incomplete(self, manifest: Manifest) -> None:
         """Remove the partial copies of the update in manifest, in any encoding."""
@@ -266,7 +281,7 @@ class VectorStore:
         self, entry: Entry, blocks: range, parts: Sequence[Buffer], digests: Sequence[bytes] | None
     ) -> OSError | None:
         disk, is_update = self._context.disk, entry.kind == VectorKind.UPDATE
-        is_own_update = is_update and entry.manifest.updates[0].peer == self._context.peer_id
+        is_own_update = self.is_own_update(entry)
         # Received vectors leave space for this peer's own update.
         own_bytes = 0 if is_own_update else self.update_size
 
@@ -279,10 +294,10 @@ class VectorStore:
 
         def write_blocks() -> None:
             if entry.state == EntryState.EMPTY:
-                (self._spare_files if is_update else disk).create(entry.path)
+                disk.create(entry.path)
                 entry.state = EntryState.PARTIAL
             size = entry.chunk_layout.get_size(blocks)
-            check_voting_space(self._context, size + own_bytes)  # A refusal frees the spare file.
+            check_voting_space(self._context, size + own_bytes)
             self._files.write_blocks(entry, blocks, parts, digests)
             if is_own_update and entry.has_all_chunks:
                 sync_update()
@@ -419,12 +434,17 @@ class VectorStore:
             else:
                 self.changed.notify()
 
-    def prune_running_sums(self) -> dict[int, RunningSum[Entry]]:
-        """Drop those with no entry or a removed one, which cannot be subtracted, and return the others."""
-        for index, running_sum in list(self._files.running_sums.items()):
-            if not (running_sum.terms and all(map(self.contains, list(running_sum.terms)))):
-                del self._files.running_sums[index]
-        return dict(self._files.running_sums)
+    def take_running_sums(self, entries: Sequence[Entry], chunks: range) -> dict[int, RunningSum[Entry]]:
+        """Return the useful ones by chunk index. A relay sums its inputs once, and a hub may be asked again."""
+        sums, is_shard, useful = self._files.running_sums, entries[0].is_shard, {}
+        for index in chunks:
+            if (item := sums.get((is_shard, index))) and self._is_current(item) and item.saves_reads(entries):
+                useful[index] = item if is_shard else sums.pop((is_shard, index))
+        return useful
+
+    def _is_current(self, running_sum: RunningSum[Entry]) -> bool:
+        """A removed entry cannot be subtracted."""
+        return bool(running_sum.terms) and all(map(self.contains, list(running_sum.terms)))
 
     async def read_entries(self, consume: Callable[[Callable[[Entry, range], bytes]], ResultT]) -> ResultT:
         """Return consume(a function that reads encoded chunks), computed in a thread. Raises OSError or WrongSumError.
@@ -460,7 +480,9 @@ class VectorStore:
             item for item in entries if not (item.is_durable and item.update_id in self.closed_entries)
         ]
         self._context.tasks.spawn(self._remove_files(obsolete))
-        self.prune_running_sums()
+        for key, running_sum in list(self._files.running_sums.items()):
+            if not self._is_current(running_sum):
+                del self._files.running_sums[key]
         self.changed.notify()
 
     def remove_partial_copies(self) -> None:
@@ -477,9 +499,9 @@ class VectorStore:
         for entry in entries:
             async with entry.lock:  # Waits for a write in progress.
                 pass
-        await self._remove_paths([entry.path for entry in entries], may_reuse=True)
+        await self._remove_paths([entry.path for entry in entries])
 
-    async def _remove_paths(self, paths: Sequence[str], may_reuse: bool = False) -> None:
+    async def _remove_paths(self, paths: Sequence[str]) -> None:
         # The name of an unsettled update may be taken by a new copy at any moment, so that file stays.
         keys = {path: parse_update_key(path.removeprefix(f"{UPDATE_DIRECTORY}/")) for path in paths}
         obsolete = [
@@ -489,10 +511,8 @@ class VectorStore:
         def remove_files() -> dict[str, OSError]:
             errors = {}
             for path in obsolete:
-                # Only a file whose fsync has succeeded is reused.
-                is_reused = may_reuse and not path.endswith(TEMPORARY_SUFFIX)
                 try:
-                    (self._spare_files if is_reused else self._context.disk).remove(path)
+                    self._context.disk.remove(path)
                 except OSError as error:
                     errors[path] = error
             return errors
@@ -519,7 +539,7 @@ class VectorStore:
             round_seconds = max(COMMIT_INTERVAL_SECONDS, settings.round_period + settings.collect_timeout)
             oldest_time = get_time() - round_seconds - 10 * settings.failure_timeout
             stale = [item for item in self.entries.values() if item.used_time < oldest_time]
-            self.remove([item for item in stale if not item.is_complete or item.kind == VectorKind.SHARD])
+            self.remove([item for item in stale if not item.is_complete or item.is_shard])
             if self._undeleted_paths:
                 await self._remove_paths(list(self._undeleted_paths))
 

@@ -104,16 +104,23 @@ async def sum_chunks(
     finish: Callable[[range, Buffer], ResultT],
 ) -> ResultT:
     """Return finish(chunks, the weighted sum of chunks), computed in a thread. Raises OSError or WrongSumError."""
-    codec = store.codec
+    codec, running_sums = store.codec, store.take_running_sums([entry for _, entry in terms], chunks)
 
-    def add_terms(read_chunks: Callable[[Entry, range], bytes]) -> ResultT:
-        if not any(entry.chunk_layout.measure_chunks(chunks) for _, entry in terms):
-            return finish(chunks, bytes(codec.chunk_layout.measure_chunks(chunks)))
+    def add_terms(run: range, read_chunks: Callable[[Entry, range], bytes]) -> Buffer:
+        if not any(entry.chunk_layout.measure_chunks(run) for _, entry in terms):
+            return bytes(codec.chunk_layout.measure_chunks(run))
+        if running_sum := running_sums.get(run.start):
+            total = running_sum.compute_sum(terms, checksum.variances, read_chunks)
+            return codec.add_terms(run, [(1.0, total)], checksum, is_single=True)
         decoded = (
-            (coefficient, codec.decode_stream(entry.chunk_layout, chunks, read_chunks(entry, chunks)))
+            (coefficient, codec.decode_stream(entry.chunk_layout, run, read_chunks(entry, run)))
             for coefficient, entry in terms
         )
-        is_single = len(terms) == 1 and terms[0][0] == 1.0
-        return finish(chunks, codec.add_terms(chunks, decoded, checksum, is_single))
+        return codec.add_terms(run, decoded, checksum, is_single=len(terms) == 1 and terms[0][0] == 1.0)
 
-    return await store.read_entries(add_terms)
+    def finish_sum(read_chunks: Callable[[Entry, range], bytes]) -> ResultT:
+        runs = [range(index, index + 1) for index in chunks] if running_sums else [chunks]
+        parts = [add_terms(run, read_chunks) for run in runs]
+        return finish(chunks, parts[0] if len(parts) == 1 else b"".join(parts))
+
+    return await store.read_entries(finish_sum)

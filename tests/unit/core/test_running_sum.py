@@ -35,7 +35,7 @@ def sum_after_arrivals(codec, chunks, weights, arrivals, terms):
     running_sum, read_keys = RunningSum(codec, 0), set()
     for key in arrivals:
         running_sum.add_term(key, weights[key], codec.chunk_codec.decode_pieces(0, chunks[key]))
-    total = running_sum.compute_sum(terms, lambda key, _: read_keys.add(key) or chunks[key])
+    total = running_sum.compute_sum(terms, b"", lambda key, _: read_keys.add(key) or chunks[key])
     return bytes(total), read_keys
 
 
