@@ -57,3 +57,8 @@ in which they did. That is only an upper bound: it misses later keys in pruned r
 | **The replacement's record holds the lists, as a prune's does** | Chosen. One lookup answers whether the key was open. It costs under 8 bytes per peer in that one record |
 
 `test_reason_is_the_first_event_that_closed_the_key` covers both cases on each side of the limit; 20 of its 64 cases failed before.
+
+## Several models that do not spread
+
+In seed 1550000561 with 5 to 12 peers, two commands in turn offered a model that nobody received, and each held the same round for the stall timeout of 65 s. A third change waited behind both.
+A ballot now waits for one such model only. My first guess, that one command repeats its offer without end, was wrong: it offers once per ballot.

@@ -130,6 +130,21 @@ def test_rounds_go_on_after_the_loss_of_the_only_copy(role, stop):
         stop = "resume"  # A paused process may spread the model again in the healed phase.
 
 
+def test_round_waits_for_only_one_of_several_models_that_do_not_spread():
+    """A source does not spread its model while, for example, a failed disk holds it at an old download."""
+    with run_fleet() as simulation, ExitStack() as stack:
+        simulation.run_until(lambda: simulation.find_hosts_with_role("coordinator"), 10.0, "a coordinator")
+        round_number = simulation.history.latest_round + 1
+        sources = simulation.list_other_hosts(simulation.find_hosts_with_role("coordinator"))[:3]
+        for index, via in enumerate(sources):
+            server = via.peer.components.disseminator.server
+            stack.enter_context(mock.patch.object(server.adverts, "publish"))
+            simulation.operator.set_model(via, create_model(simulation, (1 + index) / 8, 0))
+
+        assert 60 < simulation.wait_for_round(round_number) < 80
+        assert not simulation.history.replacements
+
+
 def test_model_that_no_quorum_can_store_is_refused_and_rounds_go_on():
     with run_fleet() as simulation:
         for host in simulation.hosts:

@@ -154,6 +154,8 @@ class Round:
         self._pending_change: PendingRosterChange | None = None
         self._replacement: CandidateDelta | None = None
         """The model that _pending_change needs in its record."""
+        self._has_dropped_replacement = False
+        """Each further model that does not spread would delay this round by another stall timeout."""
         self._plan_id = 0
         self._shard_maps: dict[bytes, ShardMap] = {}
         self._shard_owners = 0
@@ -300,6 +302,8 @@ class Round:
         elif not self._pending_change and not request.is_probe:
             if self.phase == Phase.ACCEPT:
                 raise RefusedError(f"round {request.round} is already being decided")
+            if request.candidate and self._has_dropped_replacement:
+                raise RefusedError(f"a new model has not reached a quorum in round {request.round}")
             self._pending_change, self._replacement = pending_change, request.candidate
             self._close_by(now + self._settings.heartbeat_interval)
         return pending_change.get_live(now).bit_count()
@@ -397,6 +401,7 @@ class Round:
         if now - self._progress_time > (self._get_stall_timeout() if has_source else self._failure_timeout):
             logger.warning("round %d goes on without its new model", self._ledger.round + 1)
             self._pending_change = self._replacement = self._candidate = None
+            self._has_dropped_replacement = True
             self._start_plan(now)
 
     def _is_archive_full(self, now: float) -> bool:
