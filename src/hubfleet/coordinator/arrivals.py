@@ -15,6 +15,8 @@ from hubfleet.coordinator.round_timing import RoundTiming
 
 STRAGGLER_SHARE = 0.05
 """Of the live peers. A round may close without this many, so a fleet of under 20 waits for all."""
+TAIL_SHARE = 0.01
+"""Of the live peers. So few get no time for a timeout or a retry, which would delay all others."""
 GRACE_SHARE = 0.25
 """Of the time from the opening until only stragglers train. One heartbeat more covers the age of the flags."""
 UPLOAD_MARGIN = 1.25
@@ -29,7 +31,8 @@ class ArrivalTracker:
         self._timing = timing
         self._liveness = liveness
         self._start_time = now
-        self._training_count = 0
+        self._tail_time = math.inf
+        """When the round stops waiting for the last TAIL_SHARE. Infinite while more are awaited."""
         self._on_time = timing.ledger.expected_peers
         rates = sorted(member.uplink_bytes_per_second for member in timing.ledger.roster.members)
         self._uplink_bytes_per_second = rates[int(STRAGGLER_SHARE * len(rates))]
@@ -63,8 +66,15 @@ class ArrivalTracker:
             self._on_time |= contributing
         elif not is_exhaustive:
             self._on_time &= contributing | ~live_peers
-        training = self.get_awaited_peers(admission, now) & (liveness.training | ~liveness.pending)
-        self._training_count = training_count = training.bit_count()
+        awaited = self.get_awaited_peers(admission, now)
+        if 0 < awaited.bit_count() <= TAIL_SHARE * live_count and not admission.returned_updates:
+            elapsed_seconds = max(settings.heartbeat_interval, now - max(timing.open_time, timing.plan_time))
+            tail_seconds = GRACE_SHARE * elapsed_seconds + settings.tolerance_seconds
+            self._tail_time = min(self._tail_time, max(now, timing.open_time) + tail_seconds)
+        else:
+            self._tail_time = math.inf
+        training = awaited & (liveness.training | ~liveness.pending)
+        training_count = training.bit_count()
         if training_count > STRAGGLER_SHARE * live_count or not is_liveness_check_over:
             self.flush_time = math.inf
         elif not training_count:
@@ -87,7 +97,7 @@ class ArrivalTracker:
         if admission.returned_updates:  # The next round would return their batches again.
             start_time = max(start_time, timing.plan_time + timing.resend_seconds)
         if not (in_transit_count := self.count_in_transit(admission, now)):
-            return start_time
+            return min(start_time, self._tail_time)
         size = sum(admission.accepted[0].chunk_sizes) or timing.vector_size
         link_seconds = size / self._uplink_bytes_per_second
         intake_seconds = timing.ledger.roster.estimate_intake_seconds(hubs, size)
@@ -99,9 +109,6 @@ class ArrivalTracker:
         # Closing delays each further update by a round, and waiting delays those that have arrived.
         excess_ratio = (in_transit_count - straggler_count) / arrived_count
         round_seconds = max(timing.settings.round_period, now - timing.commit_time)
-        # For the same reason the slack shrinks with their number, unless a relay has yet to give up on a trainer.
-        slack_share = 1.0 if self._training_count else min(1.0, in_transit_count / straggler_count)
-        timeout = timing.settings.request_timeout
-        slack_seconds = max(slack_share * timeout, min(timeout, timing.settings.tolerance_seconds))
-        wait_seconds = max(slack_seconds + upload_seconds, excess_ratio * round_seconds)
-        return start_time + max(wait_seconds, ARRIVAL_MARGIN * (timing.submit_time - start_time))
+        wait_seconds = max(timing.settings.request_timeout + upload_seconds, excess_ratio * round_seconds)
+        wait_seconds = max(wait_seconds, ARRIVAL_MARGIN * (timing.submit_time - start_time))
+        return min(start_time + wait_seconds, self._tail_time)
