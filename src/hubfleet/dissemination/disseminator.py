@@ -369,8 +369,8 @@ class ModelDisseminator:
         else:
             log_milestone(Milestone.REBUILT, target.round)
             step = DeltaStep(target.round, target.parent, target.manifest, result.model)
-            self._store.cache.put_model(target.round, result.model, evaluation.model)
-            write = self._write_round(step, delta.data, evaluation.model, evaluation.may_derive)
+            entry = self._store.cache.put_model(target.round, result.model, evaluation.model)
+            write = self._write_round(step, delta.data, entry.create_view(), evaluation.may_derive)
             if await self._save(write) and state:
                 state.is_evaluated, state.result = True, result
                 self.result_changed.notify()
@@ -409,7 +409,7 @@ class ModelDisseminator:
                 context.faults.report_own_fault("it computes another SHA-256 of a model than a quorum")
                 self._next_check_time = get_time() + context.settings.failure_timeout
                 return
-        self._store.cache.put_model(target.round, model.manifest, model.data)
+        self._store.cache.put_model(target.round, model.manifest, model.data.toreadonly())
         is_saved = await self._save(self._store.save_model(target.round, model.manifest.sha256, model.data))
         if is_saved and (state := self._candidate) and state.target.key == target.key:
             state.is_evaluated, state.result = (

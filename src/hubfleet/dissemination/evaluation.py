@@ -1,4 +1,4 @@
-"""Computes a round's model as its delta arrives: each chunk is decoded, checked and added to a copy of the parent."""
+"""Computes a round's model as its delta arrives: each chunk is decoded, checked and added to the parent."""
 
 from functools import partial
 
@@ -17,7 +17,7 @@ from hubfleet.store.round_store import RoundStore
 
 
 class ModelBuilder:
-    """Turns model, a writable copy of the parent, into that of target. The methods block, and raise WrongModelError."""
+    """Turns model, the writable parent, into that of target. The methods block, and raise WrongModelError."""
 
     def __init__(
         self,
@@ -100,7 +100,7 @@ class DeltaEvaluation:
             self.may_derive = await self._store.verify_parent(target.round - 1, parent)
 
         async def compute_model(parent: ModelManifest) -> None:
-            self.model = await self._store.read_model(target.round - 1, parent, needs_copy=True)
+            self.model = await self._store.read_model(target.round - 1, parent, is_writable=True)
             try:
                 if self.model is not None:
                     await self._add_chunks(self.model, delta)

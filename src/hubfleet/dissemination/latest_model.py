@@ -28,12 +28,8 @@ class ModelDescription(msgspec.Struct, frozen=True):
 def write_files(disk: Disk, description: ModelDescription, model: Buffer | None) -> None:
     """Replace the model, unless it is None, and then its description."""
     if model is not None:
-        _write_model(disk, model)
+        _write_public_file(disk, LATEST_MODEL_PATH, model)
     _write_public_file(disk, DESCRIPTION_PATH, msgspec.json.encode(description) + b"\n")
-
-
-def _write_model(disk: Disk, model: Buffer) -> None:
-    _write_public_file(disk, LATEST_MODEL_PATH, model)
 
 
 def _write_public_file(disk: Disk, path: str, data: Buffer) -> None:

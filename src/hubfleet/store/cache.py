@@ -1,11 +1,14 @@
-"""Keeps the newest verified model in memory."""
+"""Keeps the newest verified model in memory, and lets the next round's delta be added to it in place."""
 
 from dataclasses import dataclass, field
+from weakref import WeakValueDictionary
+
+import numpy as np
 
 from hubfleet.context import PeerContext
 from hubfleet.ledger.record import ModelManifest
 from hubfleet.model.arithmetic import copy_buffer
-from hubfleet.runtime.buffers import Buffer
+from hubfleet.model.header import Array
 from hubfleet.runtime.tasks import get_time
 from hubfleet.store.files import ModelKey
 
@@ -14,9 +17,16 @@ from hubfleet.store.files import ModelKey
 class CachedModel:
     key: ModelKey
     manifest: ModelManifest
-    data: memoryview
+    buffer: memoryview
     start_time: float = field(default_factory=get_time)
     verification_time: float = field(default_factory=get_time)
+    readers: WeakValueDictionary[int, Array] = field(default_factory=WeakValueDictionary)
+
+    def create_view(self) -> memoryview:
+        """Return a read-only view. It counts in readers until it and everything that refers to it are freed."""
+        exporter = np.frombuffer(self.buffer.toreadonly(), np.uint8)
+        self.readers[id(exporter)] = exporter
+        return exporter.data
 
 
 class ModelCache:
@@ -24,21 +34,29 @@ class ModelCache:
         self.entry: CachedModel | None = None
         self._context = context
 
-    def put_model(self, round_number: int, manifest: ModelManifest, model: Buffer) -> None:
-        self.entry = CachedModel((round_number, manifest.sha256), manifest, memoryview(model).toreadonly())
+    def put_model(self, round_number: int, manifest: ModelManifest, model: memoryview) -> CachedModel:
+        """A later read_model may change a writable model, so the caller must keep no view of one."""
+        self.entry = CachedModel((round_number, manifest.sha256), manifest, model)
+        return self.entry
 
     def find_entry(self, sha256: bytes) -> CachedModel | None:
         return self.entry if self.entry and self.entry.manifest.sha256 == sha256 else None
 
-    async def read_model(self, sha256: bytes, needs_copy: bool) -> memoryview | None:
+    async def read_model(self, sha256: bytes, is_writable: bool) -> memoryview | None:
         """One verification serves the readers of a few seconds, since each of them uses the model for as long."""
         if (entry := self.find_entry(sha256)) is None:
             return None
-        context, start_time = self._context, get_time()
+        context, start_time, view = self._context, get_time(), entry.create_view()
         if start_time > entry.verification_time + context.settings.failure_timeout:
-            if not await context.disk.run(lambda: entry.manifest.matches(entry.data)):
+            if not await context.disk.run(lambda: entry.manifest.matches(entry.buffer)):
                 context.faults.report_own_fault("a model has changed in its memory")
                 self.entry = None if self.entry is entry else self.entry
                 return None
             entry.verification_time = start_time
-        return await context.disk.run(lambda: copy_buffer(entry.data)) if needs_copy else entry.data
+        if not is_writable:
+            return view
+        # The trainer, the publisher and the archive read a model as soon as it is held. Later readers have the files.
+        if self.entry is entry and start_time > entry.start_time + context.heartbeat_interval:
+            self.entry = None
+        is_exclusive = self.entry is not entry and len(entry.readers) == 1 and not entry.buffer.readonly
+        return await context.disk.run(lambda: entry.buffer if is_exclusive else copy_buffer(view))

@@ -353,27 +353,27 @@ class RoundStore:
             self.cache.entry = None
 
     async def read_model(
-        self, round_number: int, manifest: ModelManifest, *, needs_copy: bool = False
+        self, round_number: int, manifest: ModelManifest, *, is_writable: bool = False
     ) -> memoryview | None:
-        """Return the verified model if it is in memory or on disk. With needs_copy, the caller may change it."""
+        """Return the verified model if it is in memory or on disk. With is_writable, the caller may change it."""
         cache, key = self.cache, (round_number, manifest.sha256)
         if not self.has_model(*key) and (sharing_round := self._find_sharing_round(*key)) is not None:
             key = sharing_round, manifest.sha256
         # After a start, several readers need the held model at once. Only the first reads the files.
         is_shared = key in self.deltas.derived or round_number >= self.get_held_round()
         async with self._read_lock if is_shared and not cache.find_entry(manifest.sha256) else nullcontext():
-            if model := await cache.read_model(manifest.sha256, needs_copy):
-                if needs_copy and self._is_whole(key) and cache.find_entry(manifest.sha256):
+            if model := await cache.read_model(manifest.sha256, is_writable):
+                if is_writable and self._is_whole(key) and cache.find_entry(manifest.sha256):
                     cache.entry = None  # The copy becomes the next model, and later readers have the file.
                 return model
             model = await self._run_check(key, partial(deltas.load_model, self.files, key, manifest))
             if (
                 model
                 and is_shared
-                and not needs_copy
+                and not is_writable
                 and (cache.entry is None or cache.entry.key[0] <= round_number)
             ):
-                cache.put_model(round_number, manifest, model := model.toreadonly())
+                model = cache.put_model(round_number, manifest, model).create_view()
                 self.changed.notify()
             return model
 
@@ -389,7 +389,7 @@ class RoundStore:
 
         if (key := (round_number, sha256)) in self.deltas.derived:
             if entry := self.cache.find_entry(sha256):
-                return entry.data[offset : offset + size]
+                return entry.create_view()[offset : offset + size]
             await asyncio.shield(self._context.tasks.spawn(try_checkpoint()))
             if key in self.deltas.derived:
                 raise OSError(f"cannot write the model of round {round_number}")
