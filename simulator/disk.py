@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import random
+import zlib
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeVar
@@ -118,6 +119,10 @@ class VirtualDisk:
     def get_identity(self, path: str) -> str:
         self._begin_read()
         return self.files.get_inode(path).identity
+
+    def get_version(self, path: str) -> str:
+        """A change of the cached content counts as a write."""
+        return f"{self.get_identity(path)}:{zlib.crc32(self.files.get_file(path).data)}"
 
     def is_shared(self, path: str) -> bool:
         self._begin_read()

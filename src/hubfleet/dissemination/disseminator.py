@@ -21,6 +21,7 @@ from hubfleet.dissemination.chunk_server import ChunkServer
 from hubfleet.dissemination.delta_path import DeltaPaths, is_valid_delta
 from hubfleet.dissemination.download import Download
 from hubfleet.dissemination.evaluation import DeltaEvaluation
+from hubfleet.dissemination.idle_time import IdleTimeEstimator
 from hubfleet.dissemination.import_policy import ImportPolicy, find_upstream
 from hubfleet.dissemination.model_buffer import ModelBuffer
 from hubfleet.dissemination.remote_source import RemoteSourceSearch
@@ -33,7 +34,6 @@ from hubfleet.overlay.plan import CandidateDelta, CandidateProgress, CandidateRe
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.milestones import Milestone, log_milestone
 from hubfleet.runtime.tasks import Signal, get_time
-from hubfleet.store.checkpoints import write_checkpoints
 from hubfleet.store.deltas import DeltaStep, is_small_delta
 from hubfleet.store.round_store import RoundStore
 from hubfleet.transport.channel import Channel
@@ -75,6 +75,7 @@ class ModelDisseminator:
         """The model of the Replacement that an operator submits through this peer."""
         self.held_changed = Signal()
         self.result_changed = Signal()
+        self.idle_estimator = IdleTimeEstimator(context)
         self._context = context
         self._links = links
         self._current_plan = current_plan
@@ -125,12 +126,11 @@ class ModelDisseminator:
             return
         if state is None or (state.candidate.plan_id, state.ballot) != (candidate.plan_id, ballot):
             target = Target.from_candidate(candidate, self._context.ledger.record)
-            if (
-                plan := self._current_plan.plan
-            ):  # No import may wait for a site that has failed in this round.
+            if plan := self._current_plan.plan:  # No import may wait for a site that has just failed.
                 target = dataclasses.replace(target, live_peers=target.live_peers & ~plan.excluded_peers)
             result = state.result if state and state.target.key == target.key else None
             self._candidate = _CandidateState(candidate, ballot, target, result=result)
+            self.idle_estimator.note_candidate()
             self._changed.notify()
 
     def set_proposal(self, record: EncodedRecord) -> None:
@@ -182,11 +182,8 @@ class ModelDisseminator:
             await self._changed.wait(self._context.heartbeat_interval / 4)
 
     async def run(self) -> None:
-        context = self._context
         self._on_store_changed()
-        context.tasks.spawn(
-            write_checkpoints(self._store, context.peer_id, lambda: self.held, self.held_changed)
-        )
+        self._context.tasks.spawn(self._maintain_chain())
         while True:
             if (target := self._choose_target()) is None:
                 self._end_download()
@@ -200,6 +197,19 @@ class ModelDisseminator:
                 self._download = await self._start_download(target)
             self._download.target = target
             await self._advance_download(self._download)
+
+    async def _maintain_chain(self) -> None:
+        """Write the checkpoints, and verify the next round's parent, while no vote waits for either."""
+        context, estimator = self._context, self.idle_estimator
+        while True:
+            if held := self.held:
+                await self._store.shorten_chain(held.round, held.record.body.model.sha256)
+                if held is self.held and context.settings.is_compact and estimator.collection_seconds:
+                    await self.held_changed.wait(max(0.0, estimator.idle_time - get_time()))
+                    if held is self.held and self._candidate is None:
+                        await self._store.verify_parent(held.round, held.record.body.model)
+            if held is self.held:
+                await self.held_changed.wait()
 
     async def _advance_download(self, download: Download) -> None:
         target, buffer = download.target, download.buffer
@@ -441,6 +451,7 @@ class ModelDisseminator:
                 self.held = commit
                 if round_number >= self._context.ledger.round:
                     self._unheld_commit_count = 0
+                self.idle_estimator.note_held_round()
                 self.held_changed.notify()
         if self.held and self.held.round > self.server.held_round:
             self.server.set_held(self.held)

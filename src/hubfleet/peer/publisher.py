@@ -75,7 +75,10 @@ class ModelPublisher:
                 await self._changed.wait()
                 continue
             commit, pinned_round = inputs
-            if pinned_round is saved_pin is None and (delay := self._next_write_time - get_time()) > 0:
+            idle_time = self._components.disseminator.idle_estimator.idle_time
+            idle_time = min(idle_time, self._next_write_time + MAX_WRITE_INTERVAL_SECONDS)
+            delay = max(self._next_write_time, idle_time) - get_time()
+            if pinned_round is saved_pin is None and delay > 0:
                 await self._changed.wait(delay)
                 continue
             try:

@@ -45,6 +45,9 @@ class Disk(Protocol):
     def get_identity(self, path: str) -> str:
         """Return a value that survives rename and reboot, and differs for a copy of the file."""
 
+    def get_version(self, path: str) -> str:
+        """Return a value that changes when the file is written or replaced. It may change at other times too."""
+
     def is_shared(self, path: str) -> bool:
         """Return whether a file may have another hard link, or be open or mapped in any process."""
 

@@ -75,6 +75,10 @@ class LocalDisk:
         with self._open_file(path, os.O_RDONLY) as descriptor:
             return _read_identity(descriptor)
 
+    def get_version(self, path: str) -> str:
+        status = os.stat(self._resolve_path(path))
+        return f"{status.st_ino}:{status.st_size}:{status.st_ctime_ns}"
+
     def is_shared(self, path: str) -> bool:
         """The kernel grants a write lease only on a file that nobody else has open (fcntl(2)).
 

@@ -23,6 +23,7 @@ from hubfleet.store.files import CHECKPOINT_SUFFIX, ModelKey, StoreFiles, format
 
 MAX_CHAIN_LENGTH = 16
 """Behind a vote or the held round."""
+CHECKPOINT_INTERVAL = MAX_CHAIN_LENGTH - 1  # A checkpoint may take until the next round's vote.
 MIN_COMPRESSION_RATIO = 3
 """A larger delta is not stored, so that a chain fits the working space."""
 MAX_CATCH_UP_ROUND_COUNT = 128
@@ -151,15 +152,18 @@ def check_device(files: StoreFiles, key: ModelKey, chain: Sequence[DeltaFile]) -
 
 
 def check_digests(
-    files: StoreFiles, key: ModelKey, manifest: ModelManifest, chain: Sequence[DeltaFile]
-) -> bool:
-    """Like check_device, through the page cache and without SHA-256."""
-    for item in reversed(chain):
-        step = read_trailer(files, item).step
-        files.check_chunks(item.name, step.delta)
-        key, manifest = item.parent_key, step.parent
-    files.check_chunks(format_model_name(*key), manifest)
-    return True
+    files: StoreFiles, key: ModelKey, manifest: ModelManifest, known: list[str], chain: Sequence[DeltaFile]
+) -> list[str]:
+    """Like check_device, through the page cache. Return the versions of the files, and read none if those are known."""
+    checkpoint = format_model_name(*chain[0].parent_key if chain else key)
+    versions = [name + files.get_version(name) for name in (checkpoint, *(item.name for item in chain))]
+    if versions != known:
+        for item in reversed(chain):
+            step = read_trailer(files, item).step
+            files.check_chunks(item.name, step.delta)
+            manifest = step.parent
+        files.check_chunks(checkpoint, manifest)
+    return versions
 
 
 def load_model(

@@ -49,6 +49,18 @@ def _format_checkpoint_path(model_name: str) -> str:
     return f"{RECENT_DIRECTORY}/{model_name.removesuffix(MODEL_SUFFIX)}{CHECKPOINT_SUFFIX}"
 
 
+def _access_file(name: str, access: Callable[[str], ResultT]) -> ResultT:
+    with suppress(FileNotFoundError):
+        return access(f"{RECENT_DIRECTORY}/{name}")
+    try:
+        return access(f"{ARCHIVE_DIRECTORY}/{name}")
+    except FileNotFoundError:
+        with suppress(FileNotFoundError):
+            if name.endswith(MODEL_SUFFIX):
+                return access(_format_checkpoint_path(name))
+        raise
+
+
 class StoreFiles:
     def __init__(self, disk: Disk) -> None:
         self._disk = disk
@@ -107,15 +119,10 @@ class StoreFiles:
                 self._disk.evict_cache(path)
             return self._disk.read(path, offset, size)
 
-        with suppress(FileNotFoundError):
-            return read_path(f"{RECENT_DIRECTORY}/{name}")
-        try:
-            return read_path(f"{ARCHIVE_DIRECTORY}/{name}")
-        except FileNotFoundError:
-            with suppress(FileNotFoundError):
-                if name.endswith(MODEL_SUFFIX):
-                    return read_path(_format_checkpoint_path(name))
-            raise
+        return _access_file(name, read_path)
+
+    def get_version(self, name: str) -> str:
+        return _access_file(name, self._disk.get_version)
 
     def read_durably(self, name: str, read: Callable[[], ResultT]) -> ResultT:
         """Call read, which evicts the cache, and then sync the file if it is in archive/: a `cp` may end during read.

@@ -49,6 +49,7 @@ logger = logging.getLogger(__name__)
 
 CACHED_COMMIT_COUNT = 8
 READ_RETRY_SECONDS = 1.0
+PARENT_CHECK_SECONDS = 30.0
 MAX_DAMAGE_RETRY_HEARTBEATS = 30
 MIN_DISK_TIMEOUT_SECONDS = 30.0  # Linux gives a disk as long for one request.
 DISK_TIMEOUT_FACTOR = 5  # In failure timeouts.
@@ -114,6 +115,7 @@ class RoundStore:
         """The round of each file whose removal has failed."""
         self._commits: dict[int, Commit] = {}
         self._failure_time = -math.inf
+        self._parent_check: tuple[float, list[str]] = -math.inf, []
         self._has_failed_model_write = False
         self._operation_start_times: list[float] = []
         self._record_lock = asyncio.Lock()
@@ -406,12 +408,15 @@ class RoundStore:
         return bool(await self._run_check(key, partial(deltas.check_device, self.files, key)))
 
     async def verify_parent(self, round_number: int, manifest: ModelManifest) -> bool:
-        """Return whether the next round may be derived from this model. It reads the files through the page cache."""
-        key = round_number, manifest.sha256
-        is_short = len(self.deltas.list_chain(key)) < deltas.MAX_CHAIN_LENGTH
-        return is_short and bool(
-            await self._run_check(key, partial(deltas.check_digests, self.files, key, manifest))
-        )
+        """Return whether the next round may be derived from this model. A recent check serves unchanged files."""
+        key, start_time, (check_time, known) = (round_number, manifest.sha256), get_time(), self._parent_check
+        if len(self.deltas.list_chain(key)) >= deltas.MAX_CHAIN_LENGTH:
+            return False
+        known = known if check_time > max(self._failure_time, start_time - PARENT_CHECK_SECONDS) else []
+        versions = await self._run_check(key, partial(deltas.check_digests, self.files, key, manifest, known))
+        if versions != known:
+            self._parent_check = start_time, versions or []
+        return bool(versions)
 
     async def _run_check(self, key: ModelKey, read: Callable[[list[DeltaFile]], ResultT]) -> ResultT | None:
         """Call read with the chain of key, and return None if it fails. Damage removes the model from the index."""
@@ -556,6 +561,16 @@ class RoundStore:
                     if model and self.has_model(*key):
                         await self._write_model(key, model, lambda: None)
                         self.verification_times.pop(round_number, None)
+
+    async def shorten_chain(self, round_number: int, sha256: bytes) -> None:
+        """Write a checkpoint of the held model if one is due. That follows from the peer id, so the peers take turns."""
+        max_length = (round_number + self._context.peer_id) % deltas.CHECKPOINT_INTERVAL
+        try:
+            if len(self.deltas.list_chain((round_number, sha256))) > max_length:
+                await self.save_checkpoint(round_number)
+        except OSError as error:
+            logger.warning("cannot write a checkpoint of round %d: %s", round_number, error)
+        await self.remove_obsolete_deltas()
 
     def _read_last_step(self, chain: list[DeltaFile]) -> DeltaStep | None:
         return deltas.read_trailer(self.files, chain[-1]).step if chain else None
