@@ -4,6 +4,7 @@ import fcntl
 import os
 import shutil
 import threading
+import time
 import weakref
 
 import pytest
@@ -35,6 +36,20 @@ def test_file_life_cycle(disk):
     disk.remove("rounds/a")
     with pytest.raises(FileNotFoundError):
         disk.write("rounds/a", 0, [b"x"])
+
+
+def test_version_changes_with_an_overwrite_that_keeps_the_size_and_the_modification_time(disk, tmp_path):
+    disk.create("file")
+    disk.write("file", 0, [b"old"])
+    version, status = disk.get_version("file"), (tmp_path / "data/file").stat()
+    assert disk.read("file") == b"old"
+    assert disk.get_version("file") == version
+
+    time.sleep(0.02)  # The kernel's timestamps advance in ticks of up to 10 ms.
+    disk.write("file", 0, [b"new"])
+    os.utime(tmp_path / "data/file", ns=(status.st_atime_ns, status.st_mtime_ns))
+
+    assert disk.get_version("file") != version
 
 
 def test_write_accepts_more_buffers_than_iov_max(disk):

@@ -24,9 +24,9 @@ class CachedModel:
 
     def create_view(self) -> memoryview:
         """Return a read-only view. It counts in readers until it and everything that refers to it are freed."""
-        exporter = np.frombuffer(self.buffer.toreadonly(), np.uint8)
+        exporter = np.frombuffer(self.buffer, np.uint8)
         self.readers[id(exporter)] = exporter
-        return exporter.data
+        return exporter.data.toreadonly()
 
 
 class ModelCache:

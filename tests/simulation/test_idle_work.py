@@ -1,0 +1,91 @@
+"""No pass over the parent model competes with the download of a delta, or with the next hand-in."""
+
+import numpy as np
+import pytest
+
+from hubfleet.ledger.roster import Precision, Settings
+from hubfleet.store import cache
+from hubfleet.store.files import StoreFiles
+from simulator import Simulation, create_sites, store
+from tests.simulation.fleets import create_config, run_to_round
+
+
+@pytest.fixture(autouse=True)
+def treat_model_as_large(monkeypatch):
+    monkeypatch.setattr("hubfleet.dissemination.idle_time.MIN_MODEL_BYTES_PER_SECOND", 1.0)
+
+
+def create_simulation(round_period=0.0):
+    settings = Settings(round_period=round_period, precision=Precision.COMPACT)
+    sites = create_sites(3, 3, 2)
+    return Simulation(create_config(sites, settings=settings, training_time=8.0, dense_value_count=20_000))
+
+
+def get_disseminator(host):
+    return host.peer.components.disseminator
+
+
+def test_parent_is_copied_only_for_a_reader_that_still_has_a_view(monkeypatch):
+    copy_buffer, copies = cache.copy_buffer, []
+    monkeypatch.setattr(cache, "copy_buffer", lambda data: copies.append(len(data)) or copy_buffer(data))
+    with create_simulation() as simulation:
+        run_to_round(simulation, 2)
+        copies.clear()
+        run_to_round(simulation, 3)
+        assert not copies
+
+        model = simulation.call_peer(simulation.hosts[0], lambda peer: peer.get_model(3))
+        tail = np.frombuffer(model[100:], np.uint8)[100:]
+        del model
+        run_to_round(simulation, 4)
+
+        assert len(copies) == 1
+        assert tail.tobytes() == simulation.history.models[3][200:]
+        simulation.finish()
+
+
+@pytest.mark.parametrize("damage", [None, "overwritten", "deleted"])
+def test_chain_is_read_before_the_candidate_and_again_only_after_a_change(damage, monkeypatch):
+    check_chunks, checked_stores = StoreFiles.check_chunks, []
+    monkeypatch.setattr(
+        StoreFiles,
+        "check_chunks",
+        lambda files, *arguments: checked_stores.append(files) or check_chunks(files, *arguments),
+    )
+    with create_simulation() as simulation:
+        view = run_to_round(simulation, 3)
+        host = next(
+            item
+            for item in simulation.hosts
+            if store.read_durable_chain(item.disk.files, 3, view.model_hash)[1]
+        )
+        files = host.peer.components.store.files
+        checked_stores.clear()
+        simulation.run_until(lambda: files in checked_stores, 30, "the check")
+        assert get_disseminator(host).get_candidate_progress() is None
+        checked_stores.clear()
+        for path in store.list_model_paths(host.disk.files.get_files(), 3, view.model_hash) if damage else ():
+            host.flip_bit(path)
+            if damage == "deleted":
+                host.disk.run_now(lambda path=path: host.disk.remove(path))
+
+        view = run_to_round(simulation, 4)
+
+        assert damage or files not in checked_stores
+        assert store.read_durable_chain(host.disk.files, 4, view.model_hash)
+        simulation.finish()
+
+
+@pytest.mark.parametrize(("round_period", "is_deferred"), [(0.0, True), (30.0, False), (300.0, False)])
+def test_stable_path_is_deferred_only_in_back_to_back_rounds(round_period, is_deferred):
+    def count_published():
+        models = (host.disk.files.get_file(store.STABLE_PATH).data for host in simulation.hosts)
+        return sum(store.hash_model(model) == view.model_hash for model in models)
+
+    with create_simulation(round_period) as simulation:
+        view = run_to_round(simulation, 3)
+        simulation.run_for(1.0)
+        assert count_published() == (0 if is_deferred else len(simulation.hosts))
+
+        simulation.run_until(lambda: count_published() == len(simulation.hosts), 30, "the publication")
+        simulation.finish()
