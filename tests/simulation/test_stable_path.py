@@ -14,7 +14,7 @@ def test_slow_disk_skips_rounds_and_publishes_the_last_one_in_time(disk_seconds)
     with Simulation(create_config(create_sites(3, 2), training_time=2.0)) as simulation:
         host, paths = simulation.hosts[0], []
         run_to_round(simulation, 1)
-        host.set_extra_disk_latency(disk_seconds)
+        host.disk.min_latency = disk_seconds  # A random latency would make some writes fast.
         simulation.rename_callbacks.append(lambda source, path: source is host and paths.append(path))
         run_to_round(simulation, 1 + ROUND_COUNT)
         assert (paths.count(store.STABLE_PATH) >= ROUND_COUNT - 1) == (not disk_seconds)
