@@ -563,7 +563,7 @@ class RoundStore:
                         self.verification_times.pop(round_number, None)
 
     async def shorten_chain(self, round_number: int, sha256: bytes) -> None:
-        """Write a checkpoint of the held model if one is due. That follows from the peer id, so the peers take turns."""
+        """Write a checkpoint of the held model if one is due. The peers take turns, by their ids."""
         max_length = (round_number + self._context.peer_id) % deltas.CHECKPOINT_INTERVAL
         try:
             if len(self.deltas.list_chain((round_number, sha256))) > max_length:
