@@ -86,9 +86,10 @@ class PeerContext:
         """The wall clock. Only the bootstrap of a fleet reads it (rule S10), never a timeout or a vote."""
         self.tasks = TaskOwner()
         self.messenger = Messenger(peer_id, network, self.tasks, self, self.settings.request_timeout, keyring)
-        self.transfer_engine = TransferEngine(
-            self.messenger, self.is_in_site, (start_ledger or self.ledger).record.body.model.size
-        )
+        model_size = (start_ledger or self.ledger).record.body.model.size
+        member = (start_ledger or self.ledger).roster.by_id.get(peer_id)
+        downlink_mbit = (member.downlink_mbit if member else None) or 0.0
+        self.transfer_engine = TransferEngine(self.messenger, self.is_in_site, model_size, downlink_mbit)
         self.roster_changed.subscribe(self.messenger.admission.close_unauthorized)
         self.epoch_changed.subscribe(self.messenger.admission.announce_epoch)
 

@@ -5,13 +5,20 @@ from collections.abc import Callable
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.transport.channel import Message, ResponseT
 from hubfleet.transport.messenger import Messenger
-from hubfleet.transport.pacer import MAX_WINDOW_BYTES, Pacer, Priority
+from hubfleet.transport.pacer import MAX_WINDOW_BYTES, MIN_REQUEST_COUNT, MIN_WINDOW_BYTES, Pacer, Priority
+
+INITIAL_WINDOW_SECONDS = 0.05
 
 
 class TransferEngine:
-    def __init__(self, messenger: Messenger, is_in_site: Callable[[int], bool], model_size: int) -> None:
+    def __init__(
+        self, messenger: Messenger, is_in_site: Callable[[int], bool], model_size: int, downlink_mbit: float
+    ) -> None:
+        """downlink_mbit is the stated rate, or 0. Importers and hubs rotate, so many have not measured their link."""
+        stated_bytes = min(downlink_mbit * 125_000 * INITIAL_WINDOW_SECONDS, model_size / MIN_REQUEST_COUNT)
+        window_bytes = max(2 * MIN_WINDOW_BYTES, min(int(stated_bytes), MAX_WINDOW_BYTES))
         self.lan_uplink, self.lan_downlink = Pacer(MAX_WINDOW_BYTES), Pacer(MAX_WINDOW_BYTES)
-        self.wan_uplink, self.wan_downlink = Pacer(model_size=model_size), Pacer(model_size=model_size)
+        self.wan_uplink, self.wan_downlink = Pacer(model_size=model_size), Pacer(window_bytes, model_size)
         self._messenger = messenger
         self._is_in_site = is_in_site
 

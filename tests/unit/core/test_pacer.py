@@ -12,6 +12,7 @@ from hubfleet.transport.pacer import (
     Pacer,
     Priority,
 )
+from hubfleet.transport.transfer_engine import TransferEngine
 
 ROUND = Priority.ROUND
 
@@ -42,6 +43,16 @@ def test_window_converges_to_the_target_delay_and_measures_the_link(clock, bytes
     pacer = Pacer()
     assert saturate_link(pacer, clock, bytes_per_second) == pytest.approx(TARGET_DELAY, rel=0.3)
     assert pacer.window_bytes / TARGET_DELAY == pytest.approx(bytes_per_second, rel=0.2)
+
+
+@pytest.mark.parametrize(
+    ("model_size", "downlink_mbit", "expected_bytes"),
+    [(80e6, 500, 3_125_000), (80e6, 30, 2**18), (80e6, 0, 2**18), (1e6, 500, 2**18), (1e9, 10_000, 2**23)],
+)
+def test_first_download_window_follows_the_stated_rate(model_size, downlink_mbit, expected_bytes):
+    engine = TransferEngine(None, lambda peer_id: False, model_size, downlink_mbit)
+
+    assert engine.wan_downlink.window_bytes == expected_bytes
 
 
 def test_window_follows_the_link_rate_between_its_limits(clock):
