@@ -47,6 +47,11 @@ without them, probably because a candidate coordinator builds a tree without a q
 A request to a site without power first failed after 10.3 s, since each route waited on its own stale connection. A connection
 from behind NAT that has missed its keepalives is now no route, which gives 5.3 s, about the timeout of a dial.
 
+`recover` could remove running peers. 14 s after 39 of 40 dialable peers lost power, its survey missed 2 of 3 peers behind NAT in
+1 of 3 simulated runs: they were still scanning for the last dialable one. A survey that misses such a member now waits until the
+scan has run for 16 heartbeats, and asks again. The first survey after a partition of 9 peers takes 25 s without NAT, 38 s with
+it, and 63 s with this wait. The wait ends about 45 s after the loss of the quorum.
+
 ## Rounds on real processes
 
 24 peers in 12 sites, compact, on 32 idle cores. The 5 slow sites are behind nftables masquerading with a conntrack timeout of

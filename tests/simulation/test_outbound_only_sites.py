@@ -13,7 +13,7 @@ from hubfleet.transport.channel import Envelope
 from simulator import FleetConfig, Simulation, Site
 from tests.simulation.fleets import assert_round_includes_every_peer
 from tests.simulation.test_membership import commit_change
-from tests.simulation.test_recovery import recover_fleet
+from tests.simulation.test_recovery import collect_status, recover_fleet
 
 
 @contextmanager
@@ -165,6 +165,29 @@ def test_recovery_reaches_survivors_whose_rendezvous_peers_are_all_lost():
         simulation.wait_for_round(simulation.history.latest_round + 2, simulation.hosts)
 
 
+def test_recovery_waits_for_survivors_that_are_still_searching_for_a_dialable_peer():
+    config = FleetConfig(
+        (*[Site(1)] * 40, *[Site(1, is_outbound_only=True)] * 3),
+        Settings(round_period=60.0, collect_timeout=5.0),
+        training_time=0.3,
+        coordinates_per_peer=4,
+        nat_idle_timeout=10.0,
+    )
+    with Simulation(config, 0) as simulation:
+        simulation.start_all()
+        simulation.wait_for_round(1, simulation.hosts)
+        simulation.run_for(10.0)
+        simulation.monitor.checkers.clear()
+        survivors = simulation.hosts[39:]
+        for host in simulation.list_other_hosts(survivors):
+            host.lose_power()
+        simulation.run_for(14.0)
+
+        assert list(collect_status(simulation, survivors[0]).plan.survivors) == [
+            host.id for host in survivors
+        ]
+
+
 def test_start_command_counts_peers_whose_rendezvous_peers_are_absent():
     with run_fleet([1] * 4, (2, 2, 1), is_started=False) as simulation:
         (via := simulation.hosts[-1]).start()
@@ -188,7 +211,7 @@ def test_running_peer_without_a_report_does_not_count_as_absent():
 
         result = simulation.call_peer(
             via,
-            lambda peer: poll_members(peer.components.context, [stopped.id, running.id], refuse_report, 1),
+            lambda peer: poll_members(peer.components, [stopped.id, running.id], refuse_report, 1),
         )
         assert result == ({}, {running.id})
 

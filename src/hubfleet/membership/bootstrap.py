@@ -164,7 +164,7 @@ class Bootstrap:
 
         # The retries are delayed because a starting process serves its API before it listens for peers.
         return await poll_members(
-            context, signatures, fetch_report, ATTEMPT_COUNT, context.heartbeat_interval
+            self._components, signatures, fetch_report, ATTEMPT_COUNT, context.heartbeat_interval
         )
 
     async def _wait_for_enrolment(self) -> None:

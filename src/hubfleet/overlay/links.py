@@ -12,7 +12,12 @@ from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.overlay.gateways import GATEWAY_COUNT, select_gateways
 from hubfleet.overlay.partition import PartitionGossip, PartitionMembership
-from hubfleet.overlay.reachability import SITE_HANDSHAKE_COUNT, ReachabilityScan, draw_dial_backoff
+from hubfleet.overlay.reachability import (
+    SCAN_HEARTBEATS,
+    SITE_HANDSHAKE_COUNT,
+    ReachabilityScan,
+    draw_dial_backoff,
+)
 from hubfleet.overlay.rendezvous import Rendezvous
 from hubfleet.overlay.search import PeerSearch
 from hubfleet.overlay.throttle import LinkThrottle
@@ -96,6 +101,15 @@ class Links:
     def find_partition_hop(self, target: int) -> int | None:
         """Return the next hop towards target while there is no quorum contact, and so perhaps no coordinator."""
         return self._partition.find_next_hop(target) if self._scan.is_running else None
+
+    async def wait_for_routes(self) -> None:
+        """Return once outbound-only peers have had two scans to reconnect, unless a quorum is still in contact."""
+        settings = self._context.settings
+        if not self._scan.is_running:
+            await asyncio.sleep(3 * settings.failure_timeout)  # An outdated quorum contact expires meanwhile.
+        await asyncio.sleep(
+            self._scan.start_time + 2 * SCAN_HEARTBEATS * settings.catch_up_heartbeat_interval - get_time()
+        )
 
     def may_have_only_path(self) -> bool:
         """Return whether this peer was recently isolated, and its dials to other sites may still fail."""

@@ -43,6 +43,7 @@ class ReachabilityScan:
     ) -> None:
         self._members = 0
         """partition.members at the start of the latest scan, when the gossip had converged."""
+        self.start_time = -math.inf
         self._context = context
         self._partition = partition
         self._dial = dial
@@ -85,6 +86,7 @@ class ReachabilityScan:
 
     def set_running(self, is_running: bool) -> None:
         if is_running and self._task is None:
+            self.start_time = get_time()
             self._reachable.clear()
             self._dial_times.clear()
             self._is_congested = False

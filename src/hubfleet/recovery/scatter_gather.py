@@ -3,9 +3,9 @@
 import math
 from collections.abc import Awaitable, Callable, Collection
 from functools import partial
-from itertools import filterfalse
 from typing import TypeVar
 
+from hubfleet.components import PeerComponents
 from hubfleet.context import PeerContext
 from hubfleet.errors import ConflictError
 from hubfleet.runtime.tasks import collect_responses, get_time
@@ -19,7 +19,7 @@ ReportT = TypeVar("ReportT")
 
 
 async def poll_members(
-    context: PeerContext,
+    components: PeerComponents,
     peer_ids: Collection[int],
     fetch_report: Callable[[int], Awaitable[ReportT]],
     attempt_count: int,
@@ -29,16 +29,16 @@ async def poll_members(
 
     An outbound-only member cannot be dialled, so its answer to a Probe counts as a handshake.
     """
-    start_time = get_time()
+    context, start_time = components.context, get_time()
     reports = await collect_responses(
         peer_ids, fetch_report, MAX_CONCURRENT_REQUESTS, attempt_count, retry_delay
     )
     handshake_times = context.messenger.admission.handshake_times
     silent = [peer_id for peer_id in peer_ids if peer_id not in reports]
     send_probe = partial(context.messenger.call, request=Probe(b""), response_type=bytes)
-    probed = await collect_responses(
-        filterfalse(context.is_dialable, silent), send_probe, MAX_CONCURRENT_REQUESTS
-    )
+    if undialable := [peer_id for peer_id in silent if not context.is_dialable(peer_id)]:
+        await components.links.wait_for_routes()
+    probed = await collect_responses(undialable, send_probe, MAX_CONCURRENT_REQUESTS)
     running = [
         item for item in silent if item in probed or handshake_times.get(item, -math.inf) >= start_time
     ]

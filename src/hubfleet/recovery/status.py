@@ -150,7 +150,7 @@ async def _collect_reports(
     components: PeerComponents, peer_ids: Collection[int], request: ReportStore
 ) -> tuple[dict[int, StoreReport], set[int]]:
     fetch_report = partial(components.context.messenger.call, request=request, response_type=StoreReport)
-    replies, unanswered = await poll_members(components.context, peer_ids, fetch_report, REPORT_ATTEMPT_COUNT)
+    replies, unanswered = await poll_members(components, peer_ids, fetch_report, REPORT_ATTEMPT_COUNT)
     return {peer_id: report for peer_id, (report, _) in replies.items()}, unanswered
 
 
