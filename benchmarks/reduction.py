@@ -5,6 +5,7 @@ One process with the real vector store and reducer, and no network. The shard is
 
 import asyncio
 import csv
+import itertools
 import math
 import tempfile
 import time
@@ -77,11 +78,13 @@ async def measure_hub(layout: Layout, hub: int, irregular_count: int, seed: int,
     groups = ((((0, chunk_count),), terms),)
     request = ReduceShard(1, shard.start, len(shard), groups, checksum, None, CHANGE_STEP_RATIO)
 
-    start_time = time.process_time()
-    for manifest, chunks in batches:
+    async def receive_batch(manifest: Manifest, chunks: list[Any]) -> None:
         entry = store.open_entry(manifest, VectorKind.SHARD)
         for index, chunk in zip(shard, chunks, strict=True):
             await store.write(entry, entry.chunk_layout.get_blocks(range(index, index + 1)), [chunk])
+
+    start_time = time.process_time()
+    await asyncio.gather(*itertools.starmap(receive_batch, batches))
     close_time = time.process_time()
     await reducer._serve_shard(0, request, b"")
     end_time = time.process_time()
