@@ -18,9 +18,8 @@ from hubfleet.model.files import encode_weights
 from hubfleet.model.layout import Layout
 from hubfleet.provisioning.credentials import CertificateAuthority
 from hubfleet.runtime.buffers import compute_digest
-from hubfleet.storage.durable import replace_file, stage_replacement
+from hubfleet.storage.durable import replace_file
 from hubfleet.storage.local_disk import LocalDisk
-from hubfleet.storage.spare_files import SpareFiles
 from hubfleet.transport.tls import TlsNetwork
 
 DATA_SIZE = 4_000_000
@@ -121,26 +120,22 @@ async def measure_cpu_costs(directory, data):
         server.close()
 
 
-def write_round(disk, spare_files, data, paths):
+def write_round(disk, data, paths):
     for path in itertools.islice(paths, LARGE_FILE_COUNT):
-        spare_files.remove(path)
-        with stage_replacement(disk, path) as temporary_path:
-            spare_files.create(temporary_path)
-            disk.write(temporary_path, 0, [data])
+        replace_file(disk, path, data)
     for _ in range(SMALL_FILE_COUNT):
         replace_file(disk, "state", data[:SMALL_FILE_SIZE])
 
 
 def write_rounds(root, data, round_count, barrier, cpu_seconds):
     disk = LocalDisk(root)
-    spare_files = SpareFiles(disk, ".", 1, syncs_removal=False)
     paths = itertools.cycle(f"./{index}" for index in range(KEPT_FILE_COUNT))
     for _ in range(KEPT_FILE_COUNT // LARGE_FILE_COUNT):
-        write_round(disk, spare_files, data, paths)  # Allocates the files that the timed rounds overwrite.
+        write_round(disk, data, paths)  # Creates the files that the timed rounds replace.
     barrier.wait()
     start = time.process_time()
     for _ in range(round_count):
-        write_round(disk, spare_files, data, paths)
+        write_round(disk, data, paths)
     with cpu_seconds.get_lock():
         cpu_seconds.value += time.process_time() - start
     barrier.wait()

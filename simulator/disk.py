@@ -86,6 +86,9 @@ class VirtualDisk:
         self._schedule_function(delay, function, future)
         return await future
 
+    async def run_bulk(self, function: Callable[[], ResultT]) -> ResultT:
+        return await self.run(function)
+
     def run_now(self, function: Callable[[], ResultT]) -> ResultT:
         """Run function without latency, as a tool does on the directory of a stopped peer."""
         self._is_inside_run = True

@@ -11,7 +11,6 @@ import random
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from hubfleet.storage.spare_files import SPARE_PREFIX
 from simulator.inode import Inode
 
 
@@ -134,13 +133,9 @@ class FileSystem:
     def rename(self, source: str, target: str) -> None:
         inode = self.get_file(source)
         if self.find_inode(target) is not inode:  # rename(2) leaves two links to one file as they are.
-            if f"/{SPARE_PREFIX}" in target:
-                inode.is_corrupt = False  # Its content no longer matters, so it excuses no later fence.
             self._link(target, inode, source)
             self._unlink(source)
             self.on_rename(target)
-            if f"/{SPARE_PREFIX}" in target:  # The file is retired, to be overwritten.
-                self.on_remove(source)
 
     def remove(self, path: str) -> None:
         if self.find_inode(path) is not None:

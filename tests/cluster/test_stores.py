@@ -1,7 +1,6 @@
 """Rules S6 to S9: which restarts are fenced, a full disk, and the repair of the archive."""
 
 import errno
-import os
 import random
 import subprocess
 import time
@@ -172,8 +171,6 @@ def test_full_disk_acknowledges_nothing_and_recovers(
     base_round = run_rounds_with_all_voting(workload, 2)
 
     for _ in range(10):  # The peer frees space when it deletes the updates of the last round.
-        for spare_path in data_path.glob("*/spare-*"):  # It could overwrite these without new blocks.
-            os.truncate(spare_path, 0)
         fill_disk(data_path / "filler")
         time.sleep(0.1)
 

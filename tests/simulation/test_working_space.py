@@ -4,7 +4,6 @@ import pytest
 
 from hubfleet.archive import space as archive_space
 from hubfleet.ledger.roster import Settings
-from hubfleet.storage.spare_files import MIN_FREE_BYTES
 from simulator import FleetConfig, Simulation, create_sites
 from simulator.runner import run_seed
 from tests.simulation.internals import list_site_tree
@@ -32,7 +31,7 @@ def test_bare_quorum_commits_although_its_updates_exceed_the_space_of_their_repl
         tree = list_site_tree(simulation, "s0", base_round=2)
         quorum = tree[-simulation.roster.quorum_size :]
         replica = quorum[0]  # Without the peers before it, all others fall back to this one.
-        replica.set_disk_capacity(MIN_FREE_BYTES)  # It then keeps no spare files.
+        replica.set_disk_capacity(4 * 2**30)
         simulation.start_all()
         simulation.wait_for_round(2, simulation.hosts)
 
@@ -99,7 +98,7 @@ def test_prune_frees_space_under_a_quota_that_statvfs_does_not_show(monkeypatch)
     with run_fleet(2, 2, 1) as simulation:
         run_rounds(simulation, 30)
         for host in simulation.hosts:
-            host.set_disk_capacity(MIN_FREE_BYTES)  # It then keeps no spare files.
+            host.set_disk_capacity(4 * 2**30)
         run_rounds(simulation, 3)
         for host in simulation.hosts:
             host.set_space_limit(host.disk.files.count_used_bytes() - 8 * len(simulation.initial_model))

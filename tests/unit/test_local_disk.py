@@ -156,17 +156,27 @@ def test_close_waits_for_cancelled_work(disk):
         asyncio.run(disk.run(int))
 
 
-def test_file_is_shared_while_it_is_open_or_linked(disk, tmp_path):
+def test_file_is_shared_while_it_is_linked(disk, tmp_path):
     disk.create("a")
-    assert not disk.is_shared("a")
-    with (tmp_path / "data" / "a").open("rb"):
-        assert disk.is_shared("a")
     assert not disk.is_shared("a")
     (tmp_path / "backup").hardlink_to(tmp_path / "data" / "a")
     assert disk.is_shared("a")
     disk.create("a")
-    disk.make_public("a")
-    assert disk.is_shared("a")
+    assert not disk.is_shared("a")
+
+
+def test_burst_of_bulk_work_delays_no_other_call(disk):
+    async def run_beside_burst():
+        release = threading.Event()
+        burst = asyncio.gather(*(disk.run_bulk(release.wait) for _ in range(2 * MAX_THREAD_COUNT)))
+        await asyncio.sleep(0)
+        try:
+            return await asyncio.wait_for(disk.run(lambda: 1), 60)
+        finally:
+            release.set()
+            await burst
+
+    assert asyncio.run(run_beside_burst()) == 1
 
 
 def test_failed_fsync_names_its_path(tmp_path, monkeypatch):

@@ -315,7 +315,7 @@ class VectorStore:
                     return error
                 return None
             try:
-                await self.run_on_disk(write_blocks)
+                await self.run_on_disk(write_blocks, is_bulk=entry.is_shard)
                 entry.used_time = get_time()
                 if is_update and not self.contains(entry):  # With its final name, the file would stay.
                     return None
@@ -356,12 +356,12 @@ class VectorStore:
         timeout = QUARANTINE_TIMEOUT_FACTOR * self._context.settings.failure_timeout
         return get_time() < self._space_error_time + timeout
 
-    async def run_on_disk(self, function: Callable[[], ResultT]) -> ResultT:
+    async def run_on_disk(self, function: Callable[[], ResultT], is_bulk: bool = False) -> ResultT:
         """Like Disk.run. If function takes long, a write of the state file shows whether the disk hangs.
 
         After the disk timeout, no update counts as readable.
         """
-        loop, settings = asyncio.get_running_loop(), self._context.settings
+        loop, settings, disk = asyncio.get_running_loop(), self._context.settings, self._context.disk
 
         def mark_hung() -> None:
             self._hung_timers.add(hang_timer)
@@ -376,7 +376,7 @@ class VectorStore:
         probe_timer = loop.call_later(settings.failure_timeout, mark_overdue)
         hang_timer = loop.call_later(compute_disk_timeout(settings), mark_hung)
         try:
-            return await self._context.disk.run(function)
+            return await (disk.run_bulk if is_bulk else disk.run)(function)
         finally:
             self._hung_timers.discard(hang_timer)
             self._overdue_timers.discard(probe_timer)

@@ -27,6 +27,9 @@ class Disk(Protocol):
         Calls may run concurrently and finish in any order. Cancellation may not stop the function.
         """
 
+    async def run_bulk(self, function: Callable[[], ResultT]) -> ResultT:
+        """Like run, in a queue of its own, for work that arrives in bursts of hundreds of calls."""
+
     def get_free_bytes(self) -> int:
         """Return the space that this peer can still write, or UNKNOWN_FREE_BYTES."""
 
@@ -49,7 +52,7 @@ class Disk(Protocol):
         """Return a value that changes when the file is written or replaced. It may change at other times too."""
 
     def is_shared(self, path: str) -> bool:
-        """Return whether a file may have another hard link, or be open or mapped in any process."""
+        """Return whether a file has another hard link."""
 
     def is_relinked(self, path: str) -> bool:
         """Return whether a file is known to have been linked or moved into a directory that is newer than it."""

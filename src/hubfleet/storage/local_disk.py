@@ -5,8 +5,6 @@ import ctypes
 import errno
 import fcntl
 import os
-import signal
-import stat
 import struct
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
@@ -17,6 +15,7 @@ from hubfleet.storage.unique_file import BIRTH_TIME_SEPARATOR
 from hubfleet.storage.worker_pool import WorkerPool
 
 MAX_THREAD_COUNT = 12  # More than the fsyncs of a relay, so that its reads do not wait for them.
+BULK_THREAD_COUNT = 2
 _IOV_MAX = os.sysconf("SC_IOV_MAX")
 _LONG_SIZE = struct.calcsize("l")
 _FS_IOC_GETVERSION = 0x80007601 | _LONG_SIZE << 16  # _IOR('v', 1, long) in linux/fs.h
@@ -41,6 +40,7 @@ class LocalDisk:
     def __init__(self, root: Path) -> None:
         self._root = str(root.absolute())
         self._pool = WorkerPool(MAX_THREAD_COUNT)
+        self._bulk_pool = WorkerPool(BULK_THREAD_COUNT)
         if not root.is_dir():
             root.mkdir(mode=0o700, parents=True, exist_ok=True)
             self.sync_directory("..")
@@ -48,9 +48,13 @@ class LocalDisk:
     async def run(self, function: Callable[[], ResultT]) -> ResultT:
         return await self._pool.submit(function)
 
+    async def run_bulk(self, function: Callable[[], ResultT]) -> ResultT:
+        return await self._bulk_pool.submit(function)
+
     def close(self) -> None:
         """Block until the work passed to run has finished, and stop the threads."""
         self._pool.close()
+        self._bulk_pool.close()
 
     def get_free_bytes(self) -> int:
         return measure_free_bytes(self._root)
@@ -80,19 +84,7 @@ class LocalDisk:
         return f"{status.st_ino}:{status.st_size}:{status.st_ctime_ns}"
 
     def is_shared(self, path: str) -> bool:
-        """The kernel grants a write lease only on a file that nobody else has open (fcntl(2)).
-
-        On overlayfs a lease misses mappings, so a file that other users may read counts as shared too.
-        """
-        with self._open_file(path, os.O_RDONLY) as descriptor:
-            try:
-                # Whoever opens the file meanwhile signals this process, and the default SIGIO would end it.
-                fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGURG)
-                fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_WRLCK)
-            except OSError:
-                return True
-            status = os.fstat(descriptor)
-            return status.st_nlink > 1 or bool(status.st_mode & stat.S_IROTH)
+        return os.stat(self._resolve_path(path)).st_nlink > 1
 
     def is_relinked(self, path: str) -> bool:
         """link(2) and rename(2) set st_ctime, which excludes a file created after the clock was set back."""

@@ -21,7 +21,6 @@ from hubfleet.storage.durable import (
     stage_replacement,
     suppress_read_only,
 )
-from hubfleet.storage.spare_files import SpareFiles
 
 RECENT_DIRECTORY = "rounds"
 ARCHIVE_DIRECTORY = "archive"
@@ -64,7 +63,6 @@ def _access_file(name: str, access: Callable[[str], ResultT]) -> ResultT:
 class StoreFiles:
     def __init__(self, disk: Disk) -> None:
         self._disk = disk
-        self._spare_files = SpareFiles(disk, RECENT_DIRECTORY, max_count=1)
 
     def list_names(self, directory: str) -> list[str]:
         try:
@@ -169,10 +167,7 @@ class StoreFiles:
     def write(self, name: str, parts: list[Buffer]) -> None:
         """Replace a file in rounds/ durably."""
         with stage_replacement(self._disk, f"{RECENT_DIRECTORY}/{name}") as temporary_path:
-            if is_model := name.endswith(MODEL_SUFFIX):
-                self._spare_files.create(temporary_path)
-            if not is_model or self._disk.read(temporary_path, len(parts[0]), 1):  # A longer spare.
-                self._disk.create(temporary_path)
+            self._disk.create(temporary_path)
             self._disk.write(temporary_path, 0, parts)
 
     def write_model(self, key: ModelKey, model: Buffer, source_round: int | None) -> None:
@@ -228,7 +223,5 @@ class StoreFiles:
                         directory == ARCHIVE_DIRECTORY
                     ):  # The new name must be durable before the old one ends.
                         self._disk.sync_directory(RECENT_DIRECTORY)
-            elif directory == RECENT_DIRECTORY and name.endswith((MODEL_SUFFIX, CHECKPOINT_SUFFIX)):
-                self._spare_files.remove(path)
             else:
                 self._disk.remove(path)
