@@ -68,6 +68,25 @@ def test_round_names_the_site_of_a_lost_coordinator():
         assert times.failed_sites == [lost.site] and times.phase_seconds["failover"] > 1
 
 
+def test_round_includes_an_outage_of_the_whole_fleet_in_its_duration():
+    with run_fleet(3, 2, 2, training_time=5.0, round_period=0.0) as fleet:
+        simulation, observer = fleet.simulation, fleet.hosts[0]
+        simulation.run_for(1.0)
+        round_number = observer.ledger.round + 1
+        for host in fleet.hosts:
+            host.kill()
+        simulation.run_for(900.0)
+        for host in fleet.hosts:
+            host.start()
+        simulation.wait_for_round(round_number + 1, fleet.hosts)
+
+        parent, times, child = (fetch_times(fleet, observer, round_number + item) for item in (-1, 0, 1))
+
+        assert times.duration_seconds == pytest.approx(times.time - parent.time, abs=1)
+        assert times.slowest_phase == "failover" and times.phase_seconds["failover"] > 900
+        assert "failover" not in child.phase_seconds
+
+
 def test_round_names_the_site_of_a_hub_whose_uplink_delays_the_dissemination():
     with run_fleet(2, 2, 2, 2, round_period=30.0) as fleet:
         simulation = fleet.simulation
