@@ -18,8 +18,10 @@ from promise_check.feature_scenarios import (
     precision,
     recovery,
     restores,
+    site_figures,
     trainers,
     updates,
+    upgrade_faults,
     upgrades,
 )
 from promise_check.settings import Settings, create_large_settings
@@ -33,6 +35,14 @@ SCENARIOS = {
     "remove_expired": (operators.run_expired_removal, Settings(round_period=2)),  # The longest starts first.
     "upgrade": (restores.run_upgrade, Settings(starts_on_old_release=True, has_trainers=True)),
     "fleet_upgrades": (upgrades.run_fleet_upgrades, Settings((4, 4, 2, 2), has_trainers=True)),
+    "upgrade_faults": (
+        upgrade_faults.run_upgrade_faults,
+        Settings((4, 3, 2, 1), has_trainers=True, nat_sites=("s1", "s2")),
+    ),
+    "upgrade_controls": (
+        upgrade_faults.run_upgrades_with_controls,
+        create_recovery_settings((3, 2, 1), has_controls=True, precision="compact"),
+    ),
     "large_upgrades": (upgrades.run_fleet_upgrades, create_large_settings(200, 25_000, collect_timeout=5)),
     "mistakes": (operators.run_mistakes, create_odd_settings((5, 3, 2, 1))),
     "mistakes_with_disks": (operators.run_mistakes, create_odd_settings((3, 3, 3), has_own_disks=True)),
@@ -119,5 +129,10 @@ SCENARIOS = {
     ),
     "nat_symbols": (destruction.run_symbols, Settings((4, 4, 3, 1), nat_sites=("s2", "s3"))),
     "nat_recover": (recovery.run_lost_stores, create_recovery_settings((3, 2, 1), nat_sites=("s0", "s1"))),
+    "nat_controls": (controls.run_controls, create_control_settings(nat_sites=("s1", "s2"))),
+    "site_figures": (
+        site_figures.run_site_figures,
+        create_settings((4, 2, 2, 1), 100_000, 3, 4, is_started_by_scenario=True, nat_sites=("s1",)),
+    ),
     "monitoring": (monitoring.run_monitoring, create_settings()),
 }

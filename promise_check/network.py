@@ -13,6 +13,7 @@ from pathlib import Path
 LARGE_PACKET_MATCH = "meta length > 1400"
 RANDOM_QUARTER_MATCH = "numgen random mod 4 == 0"
 NAT_IDLE_SECONDS = 10
+TCP_IP_HEADER_BYTES = 52  # With timestamps.
 
 
 def run_program(*arguments: object, input_text: str | None = None) -> str:
@@ -73,6 +74,22 @@ class Network:
         """Return the packets that other sites have sent to the addresses behind a NAT."""
         rules = run_program("nft", "list chain ip nat forward")
         return sum(map(int, re.findall(r'packets (\d+) .* comment "dials"', rules)))
+
+    def add_site_counters(self, hosts_by_site: dict[str, list[str]]) -> None:
+        commands = ["add table ip sites", "add chain ip sites wan {type filter hook forward priority 20;}"]
+        for name, hosts in hosts_by_site.items():
+            site = f"{{ {', '.join(self.addresses[host] for host in hosts)} }}"
+            for direction, local, remote in (("sent", "saddr", "daddr"), ("received", "daddr", "saddr")):
+                match = f"ip {local} {site} ip {remote} != {site}"
+                commands.append(f'add rule ip sites wan {match} counter comment "{name} {direction}"')
+        run_program("nft", "-f", "-", input_text="\n".join([*commands, ""]))
+
+    def read_site_counters(self) -> dict[str, int]:
+        """Return the TCP payload bytes that have crossed each site's link, by "SITE sent" and "SITE received"."""
+        rules = re.findall(
+            r'packets (\d+) bytes (\d+) comment "(.*)"', run_program("nft", "list table ip sites")
+        )
+        return {key: int(size) - TCP_IP_HEADER_BYTES * int(packet_count) for packet_count, size, key in rules}
 
     def read_received_bytes(self, host: str) -> Counter[str]:
         """Return the bytes that the open connections of `host` have received, by the remote host."""
