@@ -324,6 +324,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [An intact store was overwritten at the upgrade](failed-migration.md)
 - [Commands called a peer of 0.2.4 "not a hubfleet API"](older-peer-called-no-api.md)
 - [The command of 0.2.4 drops a fleet's list of statistics (open)](statistics-dropped-by-an-old-command.md)
+- [Upgrading a fleet without a stop](fleet-upgrades.md)
 
 ## Trainers and adapters
 

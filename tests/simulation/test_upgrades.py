@@ -12,13 +12,15 @@ from simulator import Simulation
 from simulator.config import create_sites
 from simulator.faults.upgrades import Upgrades
 from simulator.keyring import sign_as_admin
-from simulator.releases import FIRST_RELEASE
+from simulator.releases import FIRST_RELEASE, SimulatedInstallation
 from simulator.runner import run_seed
+from simulator.violation import Violation
 from tests.simulation.fleets import create_config, run_to_round
 from tests.simulation.test_controls import commit_change
 from tests.simulation.test_recovery import recover_fleet
 
 RELEASE = Release(1, 1, 0)
+NEXT_RELEASE = Release(1, 2, 0)
 CONFIG = create_config(
     create_sites(3, 2, 2), settings=Settings(round_period=20.0, collect_timeout=10.0), training_time=2.0
 )
@@ -171,6 +173,66 @@ def test_restart_after_the_switch_repeats_no_check(monkeypatch):
         host.start()
         assert host.installation.running == FIRST_RELEASE
         wait_for_switch(simulation, [host])
+
+
+def test_restart_keeps_the_last_release_of_a_box_that_lacks_the_next(monkeypatch):
+    monkeypatch.setattr(SimulatedInstallation, "record_state_write", lambda self: None)  # One store version.
+    with Simulation(CONFIG) as simulation:
+        upgrades, (*others, late) = stage_release(simulation), simulation.hosts
+        upgrades.submit_order(late, RELEASE)
+        wait_for_switch(simulation, simulation.hosts)
+        upgrades.install_release(others, NEXT_RELEASE)
+        simulation.run_for(10)
+        upgrades.submit_order(others[0], NEXT_RELEASE)
+        simulation.run_until(lambda: late.get_status().upgrade_error, 60, "the second proof")
+        late.lose_power()
+        late.start()
+        wait_for_switch(simulation, [late])
+
+
+def test_box_that_has_lost_its_release_starts_no_later_one():
+    with Simulation(CONFIG) as simulation:
+        upgrades, host = stage_release(simulation), simulation.hosts[0]
+        upgrades.submit_order(host, RELEASE)
+        wait_for_switch(simulation, simulation.hosts)
+        simulation.run_for(10)
+        host.kill()
+        host.installation.installed = {FIRST_RELEASE, NEXT_RELEASE}
+        host.start()
+        with pytest.raises(Violation, match="cannot open the store"):
+            simulation.run_for(10)
+
+
+@pytest.mark.parametrize(
+    "is_upgrade_lost",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="See docs/known-issues.md"))],
+)
+def test_lost_majority_is_suspended_although_only_one_side_has_the_release(is_upgrade_lost):
+    with Simulation(CONFIG) as simulation:
+        simulation.allow_several_histories()
+        upgrades, survivors, lost = Upgrades(simulation, None), simulation.hosts[:3], simulation.hosts[3:]
+        simulation.start_all()
+        simulation.wait_for_round(1, simulation.hosts)
+        cut_id = simulation.partition(survivors, lost)
+        simulation.run_for(20)
+        recover_fleet(simulation, survivors[0])
+        upgrades.install_release(upgraded := lost if is_upgrade_lost else survivors, RELEASE)
+        upgrades.submit_order(upgraded[0], RELEASE)
+        wait_for_switch(simulation, upgraded)
+        simulation.heal_partition(cut_id)
+        simulation.run_for(60)
+        assert all(host.get_status().suspension_reason for host in lost)
+
+
+def test_survey_ends_at_its_timeout_although_a_check_hangs(monkeypatch):
+    with Simulation(CONFIG) as simulation:
+        stage_release(simulation)
+        via, *_, hung = simulation.hosts
+        monkeypatch.setattr(hung.installation, "check_release", lambda release: asyncio.sleep(120))
+        start_time = simulation.now
+        reports = simulation.call_peer(via, lambda peer: via.installation.survey.collect_reports(8))
+        assert simulation.now - start_time < 11
+        assert [peer_id for peer_id, report in reports.items() if report.staging_error] == [hung.id]
 
 
 def test_survey_reaches_boxes_that_cannot_be_dialled_and_names_those_of_another_wire_version():

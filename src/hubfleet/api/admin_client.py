@@ -1,7 +1,5 @@
 """The client of the routes behind an operator's commands."""
 
-import copy
-import math
 from collections.abc import Callable, Sequence
 
 import msgspec
@@ -34,11 +32,9 @@ class AdminClient(ProbingClient):
     def get_members(self) -> RosterView:
         return self._get_json("/v1/members", RosterView)
 
-    def get_releases(self) -> dict[str, ReleaseReport]:
+    def get_releases(self, wait_seconds: float) -> dict[str, ReleaseReport]:
         """Return the report of each member that the peer reaches, by name."""
-        client = copy.copy(self)
-        client._request_timeout = math.inf  # Each box limits its own check.
-        return client._get_json("/v1/releases", dict[str, ReleaseReport])
+        return self._get_json(f"/v1/releases?wait={wait_seconds:g}", dict[str, ReleaseReport])
 
     def list_expired_updates(self) -> list[Expiry]:
         return self._get_json("/v1/expired-updates", ExpiredUpdateList).updates

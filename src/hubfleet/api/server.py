@@ -45,6 +45,7 @@ _QUERY_ROUTES = frozenset(
         "POST /v1/updates",
         "POST /v1/skips",
         "POST /v1/training",
+        "GET /v1/releases",
         "POST /v1/changes",
     }
 )

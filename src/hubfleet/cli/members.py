@@ -30,6 +30,7 @@ from hubfleet.provisioning.inventory import read_inventory
 from hubfleet.provisioning.validation import SITE_COLUMNS, InventoryRow
 from hubfleet.upgrade.survey import ReleaseReport
 
+SURVEY_SECONDS = 8.0
 FLAG_LABELS = {True: "yes", False: "no", None: None}
 
 NameArgument: TypeAlias = Annotated[str | None, typer.Argument(metavar="[NAME]", show_default=False)]
@@ -78,7 +79,7 @@ def list_members(
     members = [member for member in view.members if site in (None, member.site)]
     if not members:
         raise ConfigurationError(f"no site is named {site!r}")
-    reports = defaultdict(ReleaseReport, client.get_releases())
+    reports = defaultdict(ReleaseReport, client.get_releases(SURVEY_SECONDS))
     if as_json:
         for member in members:
             print_json(msgspec.structs.asdict(member) | msgspec.structs.asdict(reports[member.name]))
@@ -94,7 +95,7 @@ def list_members(
     print_table([(*header, "RELEASE", "STAGED", "TRAINER"), *rows])
     for item in members:
         if error := reports[item.name].staging_error:
-            print_warning(escape_text(f"{item.name} has not staged {error}"))
+            print_warning(escape_text(f"{item.name}: {error}"))
     print(
         f"Roster version {view.roster_version} at round {view.round}: {len(view.members)} members, "
         f"quorum {view.quorum_size}."

@@ -13,6 +13,8 @@ from hubfleet.ledger.errors import ChangeRefusedError
 from hubfleet.runtime.text import format_list
 from hubfleet.upgrade.proof import Release, decode_release, sign_order
 
+SURVEY_SECONDS = 40.0
+
 
 @expand_option_groups
 def upgrade_fleet(command: ChangeCommand, version: Annotated[str, typer.Argument(metavar="VERSION")]) -> None:
@@ -40,7 +42,7 @@ def upgrade_fleet(command: ChangeCommand, version: Annotated[str, typer.Argument
 
 def _check_staging(command: ChangeCommand, version: str) -> list[str]:
     """Return the members that cannot vote in release version. Raises ChangeRefusedError if they are too many."""
-    roster, reports = command.ledger.roster, command.client.get_releases()
+    roster, reports = command.ledger.roster, command.client.get_releases(SURVEY_SECONDS)
     causes: dict[str, list[str]] = {}
     for name in roster.by_name:
         if (report := reports.get(name)) is None:
@@ -57,6 +59,12 @@ def _check_staging(command: ChangeCommand, version: str) -> list[str]:
         raise ChangeRefusedError(
             f"{ready_count} of {len(roster.members)} members are ready for release {version}, and an upgrade needs "
             f"{required_count}; not ready: {details}"
+        )
+    dialable = {member.name for member in roster.members if not roster.is_outbound_only(member.id)}
+    if dialable and 2 * (count := len(dialable.difference(unready))) <= len(dialable):
+        raise ChangeRefusedError(
+            f"{count} of the {len(dialable)} members that outbound-only sites can dial are ready for release "
+            f"{version}, and an upgrade needs most of them; not ready: {details}"
         )
     if unready:
         print_warning(f"these members switch once they run and have staged release {version}: {details}")

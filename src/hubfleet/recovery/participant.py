@@ -99,6 +99,8 @@ class RecoveryParticipant:
         context, recovery = self._context, self._context.installed_recovery
         if not context.is_suspended:
             return None
+        if context.frozen_epoch > context.installed_epoch and not context.frozen_epoch.timeline_id:
+            return "its history lacks a recovery that preceded the fleet's upgrade; install that release"
         if context.frozen_epoch > context.installed_epoch:
             return "`hubfleet recover` has frozen it, and no result has arrived; if this lasts, run the command again"
         timeline = recovery and recovery.decode().timeline

@@ -13,6 +13,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
 
+from hubfleet.errors import ConfigurationError
 from hubfleet.runtime.shared_stderr import shared_stderr
 from hubfleet.upgrade.proof import Release
 
@@ -61,4 +62,7 @@ class LocalInstallation:
         """The process keeps its id, so neither a service manager nor a container sees an exit."""
         shared_stderr.drain()
         command = self._build_command(release)
-        os.execv(command[0], command)
+        try:
+            os.execv(command[0], command)
+        except OSError as error:
+            raise ConfigurationError(f"cannot run {command[0]}: {error.strerror}") from None

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 
 import msgspec
 
@@ -9,7 +10,7 @@ from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, has_bit, make_b
 from hubfleet.ledger.roster import PeerId
 from hubfleet.overlay.convergecast import Convergecast
 from hubfleet.peer.peer import Peer
-from hubfleet.runtime.tasks import Signal
+from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.transport.channel import Channel, Message
 from hubfleet.upgrade.switch import Installation
 
@@ -58,9 +59,10 @@ class ReleaseSurvey:
         context.messenger.subscribe(GetReleases, self._on_request)
         context.messenger.subscribe(Releases, self._on_response)
 
-    async def collect_reports(self) -> dict[int, ReleaseReport]:
-        """Flood once per heartbeat, until every peer that is known to run has reported, or nobody responds."""
+    async def collect_reports(self, timeout: float = math.inf) -> dict[int, ReleaseReport]:
+        """Flood once per heartbeat, until every peer that is known to run has reported, or for timeout seconds."""
         context, survey_id = self._context, self._context.rng.getrandbits(63)
+        deadline = get_time() + timeout
         self._responses[survey_id] = Releases((survey_id, 0), {}, {})
 
         def get_missing_peers() -> int:
@@ -73,11 +75,13 @@ class ReleaseSurvey:
                 await self._received.wait_until(lambda: not get_missing_peers(), context.heartbeat_interval)
                 merged = self._responses[survey_id]
                 expected_peers = context.ledger.expected_peers | make_bitmap(merged.running)
-                if merged is earlier or not get_missing_peers() & expected_peers:
+                if merged is earlier or get_time() > deadline or not get_missing_peers() & expected_peers:
                     break
         finally:
             del self._responses[survey_id]
-        return {key: ReleaseReport(release) for key, release in merged.running.items()} | merged.reports
+        error = "no report, since its check is unfinished or it is not upgraded"
+        unreported = {key: ReleaseReport(release, (), error) for key, release in merged.running.items()}
+        return unreported | merged.reports
 
     def _on_request(self, parent: Channel | None, request: GetReleases) -> None:
         if request.flood_id in self._floods:

@@ -11,6 +11,7 @@ from contextlib import suppress
 from functools import partial
 from typing import Protocol
 
+from hubfleet.ledger.epoch import Epoch
 from hubfleet.peer.peer import Peer
 from hubfleet.runtime.rate_limit import RateLimiter
 from hubfleet.runtime.tasks import Signal, get_time, run_concurrently
@@ -22,7 +23,7 @@ from hubfleet.upgrade.proof import Proof, Release, decode_greeting, decode_relea
 logger = logging.getLogger(__name__)
 
 PROOF_PATH = "upgrade"
-"""One byte, which is 1 once the release has passed its check, and the proof. No release may change this format."""
+"""A greeting with the latest release that has started on this store. No release may change this format."""
 RETRY_HEARTBEATS = 5
 OUTDATED_HEARTBEATS = 30
 """How long get_outdated_peers lists a peer after its latest connection."""
@@ -58,6 +59,7 @@ class UpgradeSwitch:
         self._network = network
         self._installation = installation
         self._saved_release = self.proof.release
+        self._started_release = installation.running
         self._checked_version = 0
         """The ledger's changes below this roster version have been searched for an order."""
         self._outdated: dict[int, tuple[Release, float]] = {}
@@ -74,8 +76,8 @@ class UpgradeSwitch:
         await self._switch_if_staged()
         try:
             await run_concurrently([self._peer.run(), self._follow_upgrades()])
-        except NewerStoreError:  # A later release has run here, and the file of its proof is lost.
-            for release in await self._installation.list_releases():
+        except NewerStoreError:  # A later release has run here. Only its lost proof file justifies a search.
+            for release in () if self.proof.data else await self._installation.list_releases():
                 if await self._installation.check_release(release) is None:
                     raise SwitchRequiredError(release) from None
             raise
@@ -97,11 +99,13 @@ class UpgradeSwitch:
         if not (await asyncio.wait([reading], timeout=context.heartbeat_interval))[0]:
             await context.messenger.open_listener()  # As in open_store.
         with suppress(OSError):
-            if (proof := Proof((data := await reading)[1:])).find_witness(context.keyring):
+            started, proof = decode_greeting(await reading)
+            if proof.find_witness(context.keyring):
                 self._set_proof(proof)
                 self._saved_release = proof.release
-                if data[0] == 1 and proof.release in await self._installation.list_releases():
-                    raise SwitchRequiredError(proof.release)
+                self._started_release = max(self._started_release, started)
+                if started <= proof.release and started in await self._installation.list_releases():
+                    raise SwitchRequiredError(started)
 
     def _set_proof(self, proof: Proof) -> None:
         self.proof = proof
@@ -124,6 +128,8 @@ class UpgradeSwitch:
         context = self._context
         while True:
             await self._sign_proof()
+            if self.proof.release > self._installation.running:
+                self._follow_recovery()
             await self._switch_if_staged()
             await self._changed.wait_until(
                 lambda: (
@@ -132,6 +138,13 @@ class UpgradeSwitch:
                 ),
                 RETRY_HEARTBEATS * context.heartbeat_interval,
             )
+
+    def _follow_recovery(self) -> None:
+        """Suspend this peer if the order is of a later recovery, which no other wire version can send it (rule S11)."""
+        context, epoch = self._context, Epoch(self.proof.recovery_generation)
+        if context.is_store_open and epoch > context.required_epoch:
+            context.frozen_epoch = epoch
+            context.epoch_changed.notify()
 
     async def _sign_proof(self) -> None:
         """A peer whose ledger has the order is its own witness, so that no proof depends on a removed one."""
@@ -149,12 +162,16 @@ class UpgradeSwitch:
         proof, disk, error = self.proof, self._context.disk, None
         try:
             if self._saved_release < proof.release:
-                await disk.run(partial(replace_file, disk, PROOF_PATH, b"\0" + proof.data))
+                await disk.run(
+                    partial(replace_file, disk, PROOF_PATH, encode_greeting(self._started_release, proof))
+                )
                 self._saved_release = proof.release
             if proof.release > self._installation.running:
                 error = await self._installation.check_release(proof.release)
                 if not error:
-                    await disk.run(partial(replace_file, disk, PROOF_PATH, b"\1" + proof.data))
+                    await disk.run(
+                        partial(replace_file, disk, PROOF_PATH, encode_greeting(proof.release, proof))
+                    )
                     raise SwitchRequiredError(proof.release)
         except OSError as write_error:
             error = f"cannot write data/{PROOF_PATH}: {write_error}"

@@ -85,8 +85,9 @@ class MemberRoutes:
         )
 
     async def get_releases(self, request: web.Request) -> web.Response:
+        timeout = parse_wait_seconds(read_query(request, ("wait",)).get("wait", "8"))
         await self._peer.wait_for_start()
-        reports, roster = await self._survey.collect_reports(), self._peer.components.context.roster
+        reports, roster = await self._survey.collect_reports(timeout), self._peer.components.context.roster
         return create_json_response(
             {item.name: reports[item.id] for item in roster.members if item.id in reports}
         )
