@@ -1,10 +1,12 @@
 """Rows of the scenario table on further seeds. test_scenario_table.py runs each row's test_seed."""
 
 import re
+from dataclasses import replace
 
 import pytest
 
 from simulator.scenarios.runner import run_scenario
+from simulator.scenarios.steps import Sleep
 from simulator.scenarios.table import SCENARIOS
 from simulator.workload import Workload
 
@@ -84,6 +86,12 @@ def test_sweep_meets_its_limit_with_recorded_sample_counts(monkeypatch):
 
     monkeypatch.setattr(Workload, "_choose_submission", choose_recorded_submission)
     assert not run_scenario(SCENARIOS["capacity/sweep-70-percent"], 7).failures
+
+
+def test_neighbours_of_a_slow_importer_catch_up_in_time():
+    """The row ends before the deadline of promise P4. On this seed, its relay is also the site's importer."""
+    scenario = SCENARIOS["slow-links/relay-port-slow-after-acknowledgement"]
+    assert not run_scenario(replace(scenario, steps=[*scenario.steps, Sleep(65.0)]), 2).failures
 
 
 @pytest.mark.parametrize("pattern", SEEDS_BY_PATTERN)

@@ -265,7 +265,8 @@ class Download:
                 self._request_counts[source] += MAX_REQUESTS_PER_SOURCE
                 self._overdue_count += 1
                 self._changed.notify()
-                if await fetch is None:
+                # In the site, a late reply shows a slow source, and must not lengthen the timeouts of the next ones.
+                if await fetch is None and not self._context.is_in_site(source):
                     pacer.note_late_reply(request.size, start_time)
                 self._overdue_count -= 1
                 self._request_counts[source] -= MAX_REQUESTS_PER_SOURCE
