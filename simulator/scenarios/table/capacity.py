@@ -3,7 +3,9 @@
 from collections.abc import Iterator
 from dataclasses import replace
 
-from hubfleet.ledger.roster import Settings
+import msgspec
+
+from hubfleet.ledger.roster import Precision, Settings
 from simulator.config import FleetConfig, Site
 from simulator.host import Host
 from simulator.scenarios.context import Relative
@@ -112,6 +114,12 @@ def _list_throughput_scenarios() -> Iterator[Scenario]:
         yield _create_throughput_scenario(name, config, 8)
         if percent in (100, 25):
             yield _create_throughput_scenario(f"{name}-client-loops", config, 8, UseClientLoops())
+        if percent in (100, 70):  # The exact precision misses the limit on some seeds.
+            compact_settings = msgspec.structs.replace(settings, precision=Precision.COMPACT)
+            fleet = replace(
+                config, settings=compact_settings, coordinates_per_peer=4, dense_value_count=2**17
+            )
+            yield replace(_create_throughput_scenario(f"{name}-compact", fleet, 8), chunk_count=16)
 
 
 def _list_reference_scenarios() -> Iterator[Scenario]:
