@@ -44,8 +44,6 @@ The shared run also failed `availability` once: a peer needed 40 s for five star
 - The search for a release that opens a newer store started an uncommitted one while the right one was being reinstalled. It now runs only if the proof is lost as well.
 - One hung check held `members` for 120 s.
 - A lost majority without the survivors' release was never suspended. The order's recovery generation now does that.
+- Nor was one that alone had the release. An unsigned generation in the preamble would let one stolen box suspend the fleet, so `recover` signs an order for release 0.0.0.
 
-## Open
-
-If only the lost majority has the release, the survivors cannot tell it of their recovery. An unsigned generation in the preamble would let one stolen box suspend the fleet,
-so this needs a statement in the fixed format that `recover` signs. The model has neither the suspension nor a deleted release.
+The model has neither this suspension nor a deleted release. Simulation tests cover both.

@@ -45,7 +45,8 @@ class Upgrades:
 
     def _record_commits(self, host: Host) -> None:
         for entry in host.ledger.changes:
-            if (order := entry.signed.decode().upgrade) and decode_release(order) not in self.committed:
+            order = entry.signed.decode().upgrade
+            if any(decode_release(order)) and decode_release(order) not in self.committed:
                 self.committed.add(decode_release(order))
                 for other in self._fleet.all_hosts:
                     other.installation.required = max(self.committed)

@@ -203,10 +203,7 @@ def test_box_that_has_lost_its_release_starts_no_later_one():
             simulation.run_for(10)
 
 
-@pytest.mark.parametrize(
-    "is_upgrade_lost",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="See docs/known-issues.md"))],
-)
+@pytest.mark.parametrize("is_upgrade_lost", [False, True])
 def test_lost_majority_is_suspended_although_only_one_side_has_the_release(is_upgrade_lost):
     with Simulation(CONFIG) as simulation:
         simulation.allow_several_histories()

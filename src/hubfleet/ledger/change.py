@@ -74,7 +74,7 @@ class Change(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fie
     """The one of Roster.signing_keys that has signed this change. Empty for the admin key."""
     replacement: Replacement | None = None
     upgrade: bytes = b""
-    """The order of `hubfleet upgrade`, in the format of upgrade/proof.py."""
+    """The order of `hubfleet upgrade`, in the format of upgrade/proof.py. That of a recovery names release 0.0.0."""
     outbound_only_sites: tuple[str, ...] | None = None
     """Replaces Roster.outbound_only_sites."""
 

@@ -18,6 +18,7 @@ from hubfleet.provisioning.validation import InventoryRow, compute_staleness_lim
 from hubfleet.recovery.participant import InstallRecovery
 from hubfleet.recovery.plan import FREEZE_PURPOSE, FreezeOrder
 from hubfleet.recovery.status import Installation, RecoveryStatus
+from hubfleet.upgrade.proof import Release, sign_order
 
 Signer: TypeAlias = Callable[[str, bytes], bytes]
 
@@ -145,6 +146,7 @@ class RecoveryDraft:
             recovery_generation=order.epoch.generation,
             frozen_peers=encode_bitmap(make_bitmap(plan.survivors)),
             replacement=replacement,
+            upgrade=sign_order(Release(0, 0, 0), order.epoch.generation, sign),
         )
         request = InstallRecovery(change, parent.record.hash, model, tuple(plan.unarchived_rounds))
         return Installation(plan.source, request)

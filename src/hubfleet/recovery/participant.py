@@ -100,7 +100,9 @@ class RecoveryParticipant:
         if not context.is_suspended:
             return None
         if context.frozen_epoch > context.installed_epoch and not context.frozen_epoch.timeline_id:
-            return "its history lacks a recovery that preceded the fleet's upgrade; install that release"
+            return (
+                "its history lacks a recovery whose peers run another release; install the later one on both"
+            )
         if context.frozen_epoch > context.installed_epoch:
             return "`hubfleet recover` has frozen it, and no result has arrived; if this lasts, run the command again"
         timeline = recovery and recovery.decode().timeline

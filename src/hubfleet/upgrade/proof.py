@@ -55,7 +55,7 @@ class Proof(NamedTuple):
     @property
     def recovery_generation(self) -> int:
         """Epoch.generation of the ledger for which the order was signed."""
-        return int(_ORDER_FIELDS.unpack_from(self.data)[-1])
+        return int.from_bytes(self.data[_RELEASE.size : _ORDER_FIELDS.size], "little")
 
     @property
     def round(self) -> int:

@@ -108,7 +108,13 @@ class UpgradeSwitch:
                     raise SwitchRequiredError(started)
 
     def _set_proof(self, proof: Proof) -> None:
-        self.proof = proof
+        """Until it can switch, a peer with a later recovery than proof greets with the order of that recovery."""
+        self.proof, ledger = proof, self._context.ledger
+        is_waiting = (
+            proof.release > self._installation.running and ledger.epoch.generation > proof.recovery_generation
+        )
+        if is_waiting and ledger.last_recovery and (order := ledger.last_recovery.decode().upgrade):
+            proof = Proof.sign(order, ledger.round, self._context.keyring)
         self._network.greeting = encode_greeting(self._installation.running, proof)
         self._changed.notify()
 
@@ -118,6 +124,11 @@ class UpgradeSwitch:
         if release < proof.release:
             self._outdated[peer_id] = release, get_time()
             self._outdated = dict(list(self._outdated.items())[-MAX_OUTDATED_COUNT:])
+        # No other wire version can send the recovery itself (rule S11).
+        epoch = Epoch(proof.recovery_generation)
+        if epoch > context.required_epoch and proof.find_witness(context.keyring):
+            context.frozen_epoch = epoch
+            context.epoch_changed.notify()
         if proof.release > self.proof.release and (witness := proof.find_witness(context.keyring)):
             # A lock-out says nothing about the branch of another recovery.
             is_same_epoch = proof.recovery_generation == context.ledger.epoch.generation
@@ -128,8 +139,6 @@ class UpgradeSwitch:
         context = self._context
         while True:
             await self._sign_proof()
-            if self.proof.release > self._installation.running:
-                self._follow_recovery()
             await self._switch_if_staged()
             await self._changed.wait_until(
                 lambda: (
@@ -139,13 +148,6 @@ class UpgradeSwitch:
                 RETRY_HEARTBEATS * context.heartbeat_interval,
             )
 
-    def _follow_recovery(self) -> None:
-        """Suspend this peer if the order is of a later recovery, which no other wire version can send it (rule S11)."""
-        context, epoch = self._context, Epoch(self.proof.recovery_generation)
-        if context.is_store_open and epoch > context.required_epoch:
-            context.frozen_epoch = epoch
-            context.epoch_changed.notify()
-
     async def _sign_proof(self) -> None:
         """A peer whose ledger has the order is its own witness, so that no proof depends on a removed one."""
         context, ledger = self._context, self._context.ledger
@@ -154,8 +156,8 @@ class UpgradeSwitch:
         if orders:
             order, round_number = max(orders, key=lambda item: decode_release(item[0]))
             await self._peer.components.state.save()  # A recovery takes effect only once it is durable.
-            if decode_release(order) >= self.proof.release:
-                self._set_proof(Proof.sign(order, round_number, context.keyring))
+            is_latest = any(release := decode_release(order)) and release >= self.proof.release
+            self._set_proof(Proof.sign(order, round_number, context.keyring) if is_latest else self.proof)
 
     async def _switch_if_staged(self) -> None:
         """The proof is durable first, so that the command line of the old release starts the new one from then on."""
