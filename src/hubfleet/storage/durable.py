@@ -17,8 +17,7 @@ logger = logging.getLogger(__name__)
 
 ValueT = TypeVar("ValueT")
 
-STORE_VERSION = 6
-"""Version 3 adds the limits of updates and the ancestry of records, and version 4 the activation of a store."""
+STORE_VERSION = 7
 MIN_STORE_VERSION = 1
 TEMPORARY_SUFFIX = ".tmp"
 _DAMAGE_ERRORS = (errno.ENOENT, errno.EISDIR, errno.ENOTDIR, errno.EIO, errno.EBADMSG, errno.EUCLEAN)
