@@ -87,5 +87,8 @@ def test_stable_path_is_deferred_only_in_back_to_back_rounds(round_period, is_de
         simulation.run_for(1.0)
         assert count_published() == (0 if is_deferred else len(simulation.hosts))
 
+        simulation.workload.is_submitting = False
+        simulation.run_for(30.0)  # The last round with updates commits.
+        view = simulation.history.views[simulation.history.latest_round]
         simulation.run_until(lambda: count_published() == len(simulation.hosts), 30, "the publication")
         simulation.finish()

@@ -24,6 +24,7 @@ logger = logging.getLogger(__name__)
 
 WRITE_INTERVAL_FACTOR = 20
 """In durations of the last write. Rounds that follow each other faster are skipped, which leaves the disk to them."""
+MIN_WRITE_INTERVAL_COLLECTIONS = 3  # In back-to-back rounds, every write of a large model delays some fsync.
 MAX_WRITE_INTERVAL_SECONDS = 30.0
 
 
@@ -39,6 +40,7 @@ class ModelPublisher:
         self._components = components
         self._context = components.context
         self._server = components.disseminator.server
+        self._idle_estimator = components.disseminator.idle_estimator
         self._get_commit = get_commit
         self._changed = changed
         self._next_write_time = -math.inf
@@ -75,8 +77,9 @@ class ModelPublisher:
                 await self._changed.wait()
                 continue
             commit, pinned_round = inputs
-            idle_time = self._components.disseminator.idle_estimator.idle_time
-            idle_time = min(idle_time, self._next_write_time + MAX_WRITE_INTERVAL_SECONDS)
+            idle_time = min(
+                self._idle_estimator.idle_time, self._next_write_time + MAX_WRITE_INTERVAL_SECONDS
+            )
             delay = max(self._next_write_time, idle_time) - get_time()
             if pinned_round is saved_pin is None and delay > 0:
                 await self._changed.wait(delay)
@@ -152,7 +155,8 @@ class ModelPublisher:
         description, disk, start_time = _describe(commit), self._context.disk, get_time()
         await disk.run(partial(write_files, disk, description, model))
         self.published = description
-        interval = WRITE_INTERVAL_FACTOR * (get_time() - start_time)
+        min_interval = MIN_WRITE_INTERVAL_COLLECTIONS * self._idle_estimator.collection_seconds
+        interval = max(min_interval, WRITE_INTERVAL_FACTOR * (get_time() - start_time))
         self._next_write_time = start_time + min(interval, MAX_WRITE_INTERVAL_SECONDS)
 
 
