@@ -82,14 +82,18 @@ def plant_publication_before_catch_up(monkeypatch):
 
 
 def plant_stable_path_linked_to_the_store(monkeypatch):
-    def link_model(disk, model):
+    write_public_file = latest_model._write_public_file
+
+    def link_model(disk, public_path, model):
+        if public_path != latest_model.LATEST_MODEL_PATH:
+            return write_public_file(disk, public_path, model)
         path = next(
             path for path, inode in disk.files.get_files().items() if "/" in path and inode.data == model
         )
         disk.remove(latest_model.LATEST_MODEL_PATH)
-        disk.link(path, latest_model.LATEST_MODEL_PATH)
+        return disk.link(path, latest_model.LATEST_MODEL_PATH)
 
-    monkeypatch.setattr(latest_model, "_write_model", link_model)
+    monkeypatch.setattr(latest_model, "_write_public_file", link_model)
 
 
 def plant_deletion_to_free_space(monkeypatch):
