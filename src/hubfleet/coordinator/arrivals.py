@@ -31,7 +31,7 @@ class ArrivalTracker:
         self._timing = timing
         self._liveness = liveness
         self._start_time = now
-        self._tail_time = math.inf
+        self.tail_time = math.inf
         """When the round stops waiting for the last TAIL_SHARE. Infinite while more are awaited."""
         self._on_time = timing.ledger.expected_peers
         rates = sorted(member.uplink_bytes_per_second for member in timing.ledger.roster.members)
@@ -67,12 +67,13 @@ class ArrivalTracker:
         elif not is_exhaustive:
             self._on_time &= contributing | ~live_peers
         awaited = self.get_awaited_peers(admission, now)
-        if 0 < awaited.bit_count() <= TAIL_SHARE * live_count and not admission.returned_updates:
+        is_tail = 0 < awaited.bit_count() <= TAIL_SHARE * live_count
+        if is_tail and is_liveness_check_over and not admission.returned_updates:
             elapsed_seconds = max(settings.heartbeat_interval, now - max(timing.open_time, timing.plan_time))
             tail_seconds = GRACE_SHARE * elapsed_seconds + settings.tolerance_seconds
-            self._tail_time = min(self._tail_time, max(now, timing.open_time) + tail_seconds)
+            self.tail_time = min(self.tail_time, max(now, timing.open_time) + tail_seconds)
         else:
-            self._tail_time = math.inf
+            self.tail_time = math.inf
         training = awaited & (liveness.training | ~liveness.pending)
         training_count = training.bit_count()
         if training_count > STRAGGLER_SHARE * live_count or not is_liveness_check_over:
@@ -97,7 +98,7 @@ class ArrivalTracker:
         if admission.returned_updates:  # The next round would return their batches again.
             start_time = max(start_time, timing.plan_time + timing.resend_seconds)
         if not (in_transit_count := self.count_in_transit(admission, now)):
-            return min(start_time, self._tail_time)
+            return start_time
         size = sum(admission.accepted[0].chunk_sizes) or timing.vector_size
         link_seconds = size / self._uplink_bytes_per_second
         intake_seconds = timing.ledger.roster.estimate_intake_seconds(hubs, size)
@@ -110,5 +111,4 @@ class ArrivalTracker:
         excess_ratio = (in_transit_count - straggler_count) / arrived_count
         round_seconds = max(timing.settings.round_period, now - timing.commit_time)
         wait_seconds = max(timing.settings.request_timeout + upload_seconds, excess_ratio * round_seconds)
-        wait_seconds = max(wait_seconds, ARRIVAL_MARGIN * (timing.submit_time - start_time))
-        return min(start_time + wait_seconds, self._tail_time)
+        return start_time + max(wait_seconds, ARRIVAL_MARGIN * (timing.submit_time - start_time))

@@ -507,7 +507,8 @@ class Round:
             arrived_count < self._roster.quorum_size <= arrived_count + missing_count
         )
         due_time = arrivals.get_close_time(admission, hubs, now)
-        self._close_time = min(due_time, timing.get_close_time(hubs, missing_ratio, is_quorum_resending))
+        close_time = timing.get_close_time(hubs, missing_ratio, is_quorum_resending, due_time)
+        self._close_time = min(close_time, arrivals.tail_time)
         if now >= self._close_time:
             return True
         is_due = now >= timing.open_time and self.assignment.is_liveness_check_over(now)

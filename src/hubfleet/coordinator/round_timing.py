@@ -70,13 +70,14 @@ class RoundTiming:
         hubs: Sequence[int],
         missing_ratio: float = 0.0,
         is_quorum_resending: bool = False,
+        due_time: float = math.inf,
     ) -> float:
         """Return the end of the collect timeout, or the latest of the times that closing then would waste.
 
         missing_ratio is the number of updates that are still on their way, per update that has arrived. Closing
         delays the former by a dissemination, and waiting delays the latter, so the wait ends when both cost the
         same. is_quorum_resending says that a failover has left the round without the updates of a quorum, so it
-        reserves no time for a further failover.
+        reserves no time for a further failover. due_time ends the collect timeout and the resend early, after a flush.
         """
         settings, dissemination_seconds = (
             self.settings,
@@ -98,10 +99,10 @@ class RoundTiming:
         if missing_ratio and gap_seconds > settings.heartbeat_interval:
             wait_seconds = max(wait_seconds, min(gap_seconds, settings.failure_timeout))
         extended_time = max(
-            self.plan_time + resend_seconds,
+            min(self.plan_time + resend_seconds, due_time),
             max(self.submit_time, self.plan_time) + wait_seconds,
         )
-        return min(max(timeout_time, min(extended_time, close_limit)), self.early_close_time)
+        return min(max(min(timeout_time, due_time), min(extended_time, close_limit)), self.early_close_time)
 
     def _get_limits(self, hubs: Sequence[int], is_empty: bool) -> tuple[float, float]:
         """Return the end of the collect timeout, and the latest close. See promise P5.
