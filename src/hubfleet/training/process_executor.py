@@ -127,8 +127,9 @@ class _Worker:
         kill_session(self._process.pid)
         self._connection.close()
         del self.model_file, self.vector_file  # The traceback of a failure keeps this object alive.
+        reaping = asyncio.get_running_loop().run_in_executor(None, self._process.wait, _REAP_TIMEOUT_SECONDS)
         with contextlib.suppress(subprocess.TimeoutExpired):
-            await asyncio.to_thread(self._process.wait, _REAP_TIMEOUT_SECONDS)
+            await asyncio.shield(reaping)  # A cancellation before an upgrade's exec would leave a zombie.
         # The trainer's last output precedes the log entry of its failure. A daemon may keep the pipe open.
         await asyncio.to_thread(self._output_thread.join, _OUTPUT_TIMEOUT_SECONDS)
         code = self._process.returncode

@@ -7,6 +7,8 @@ import os
 import signal
 import subprocess
 import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest import mock
 
@@ -183,6 +185,26 @@ def test_trainer_is_killed_without_a_free_descriptor():
     with mock.patch.multiple("psutil", pids=fail_call, Process=fail_call):
         assert "fit_timeout" in run_rounds(1, fit_timeout=0.5)[1]
     assert not is_running(int(Path("pid").read_text()))
+
+
+def test_trainer_is_reaped_although_the_event_loop_ends_during_its_stop():
+    """An upgrade then replaces the peer's process image, which would keep the zombie for ever."""
+    write_trainer()
+
+    async def run_scenario():
+        peer, loop = FakePeer(), asyncio.get_running_loop()
+        loop.set_default_executor(ThreadPoolExecutor(1))
+        task = asyncio.create_task(runner_module.TrainingRunner(peer, SPEC, "peer", "site", {}).run())
+        pid = int((await peer.run_round(0))[2]["pid"])
+        is_released = threading.Event()
+        loop.run_in_executor(None, is_released.wait)
+        task.add_done_callback(lambda _: is_released.set())
+        task.cancel()
+        await wait_until(lambda: not is_running(pid))
+        return pid  # The end of the loop cancels task again.
+
+    with pytest.raises(ChildProcessError):
+        os.waitpid(uvloop.run(run_scenario()), os.WNOHANG)
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="the child is orphaned before the peer looks")
