@@ -173,6 +173,16 @@ def test_restarted_minority_lists_the_sites_from_the_records_that_it_has():
         assert list(sites["s0"].down_since.values()) == pytest.approx([stop_time] * 5, abs=15, rel=0)
 
 
+def test_fleet_without_any_update_is_not_healthy():
+    settings = Settings(round_period=10.0, collect_timeout=30.0)
+    with Simulation(FleetConfig(create_sites(2, 1), settings, training_time=1e6), 0) as simulation:
+        fleet = MonitoredFleet(simulation)
+        simulation.start_all()
+        simulation.run_for(20.0)
+        health = fleet.fetch_health(fleet.hosts[0])
+        assert (health.level, health.problems) == ("degraded", ["no update yet from sites: s0, s1"])
+
+
 def test_site_without_a_trainer_is_never_healthy_from_the_first_update_on():
     settings = Settings(round_period=10.0, collect_timeout=30.0, update_limits=False)
     with Simulation(

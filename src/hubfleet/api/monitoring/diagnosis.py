@@ -397,7 +397,7 @@ def _list_fleet_problems(observation: Observation) -> list[str]:
     problems += observation.describe_groups(observation.peers_by_update_problem)
     body = observation.ledger.record.body
     idle_sites = [site for site in _list_sites_without(observation.contributors, roster) if site not in sites]
-    if not body.round and observation.contributors and idle_sites:
+    if not body.round and idle_sites:
         problems.append(f"no update yet from sites: {format_list(idle_sites)}")
     # A change does not wait for updates.
     if body.round > 0 and not (body.batches or body.change or roster.is_paused):
