@@ -188,6 +188,18 @@ def test_recovery_waits_for_survivors_that_are_still_searching_for_a_dialable_pe
         ]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the wait for routes ignores the fleet's size")
+def test_survey_of_a_small_fleet_soon_after_a_partition_ends_within_40_seconds():
+    with run_fleet([2] * 3, (2, 1)) as simulation:
+        minority = [*list_site_hosts(simulation, "s0"), *list_site_hosts(simulation, "s4")]
+        simulation.partition(minority, simulation.list_other_hosts(minority))
+        start_time = simulation.now
+
+        collect_status(simulation, minority[0])
+
+        assert simulation.now - start_time <= 40
+
+
 def test_start_command_counts_peers_whose_rendezvous_peers_are_absent():
     with run_fleet([1] * 4, (2, 2, 1), is_started=False) as simulation:
         (via := simulation.hosts[-1]).start()

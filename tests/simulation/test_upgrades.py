@@ -203,6 +203,20 @@ def test_box_that_has_lost_its_release_starts_no_later_one():
             simulation.run_for(10)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the store does not name its release")
+def test_box_that_has_lost_its_release_and_its_proof_starts_no_later_one():
+    with Simulation(CONFIG) as simulation:
+        stage_release(simulation).submit_order(host := simulation.hosts[0], RELEASE)
+        wait_for_switch(simulation, simulation.hosts)
+        simulation.wait_for_round(simulation.history.latest_round + 1, simulation.hosts)
+        host.kill()
+        host.flip_bit(PROOF_PATH)
+        host.installation.installed = {FIRST_RELEASE, NEXT_RELEASE}
+        host.start()
+        with pytest.raises(Violation, match="cannot open the store"):
+            simulation.run_for(10)
+
+
 @pytest.mark.parametrize("is_upgrade_lost", [False, True])
 def test_lost_majority_is_suspended_although_only_one_side_has_the_release(is_upgrade_lost):
     with Simulation(CONFIG) as simulation:
