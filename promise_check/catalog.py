@@ -43,6 +43,15 @@ SCENARIOS = {
         upgrade_faults.run_upgrades_with_controls,
         create_recovery_settings((3, 2, 1), has_controls=True, precision="compact"),
     ),
+    "upgrade_missing_releases": (upgrade_faults.run_missing_releases, Settings((2, 2, 1))),
+    "upgrade_after_recovery": (
+        upgrade_faults.run_upgrade_after_recovery,
+        create_recovery_settings((3, 2, 2)),
+    ),
+    "upgrade_behind_nat": (
+        upgrade_faults.run_unready_dialable_site,
+        Settings((1, 2, 2, 2), nat_sites=("s1", "s2", "s3")),
+    ),
     "large_upgrades": (upgrades.run_fleet_upgrades, create_large_settings(200, 25_000, collect_timeout=5)),
     "mistakes": (operators.run_mistakes, create_odd_settings((5, 3, 2, 1))),
     "mistakes_with_disks": (operators.run_mistakes, create_odd_settings((3, 3, 3), has_own_disks=True)),

@@ -19,11 +19,15 @@ def find_package(command: list[str]) -> Path:
     return Path(importlib.util.find_spec("hubfleet").origin).parent
 
 
-def build_release(package: Path, directory: Path, format_increment: int) -> list[str]:
+def build_release(
+    package: Path, directory: Path, format_increment: int, has_new_store: bool = True
+) -> list[str]:
     """Write the release that `directory` is named after, and return its command."""
     library = directory / "lib"
     shutil.copytree(package, library / "hubfleet", ignore=shutil.ignore_patterns("__pycache__"))
     for name, constant in VERSION_CONSTANTS.items():
+        if constant == "STORE_VERSION" and not has_new_store:
+            continue
         path = library / "hubfleet" / name
         text, count = re.subn(rf"(?m)^{constant} = \d+", rf"\g<0> + {format_increment}", path.read_text())
         assert count == 1, f"{path} does not define {constant}"

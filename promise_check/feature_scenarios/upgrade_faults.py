@@ -7,13 +7,14 @@ from pathlib import Path
 
 from promise_check import faults
 from promise_check.clients import wait_until
+from promise_check.feature_scenarios import recovery
 from promise_check.feature_scenarios.controls import Operator, run_with_recovery
 from promise_check.feature_scenarios.precision import defer_updates
 from promise_check.feature_scenarios.upgrades import list_switched_peers, observe_releases, stage_everywhere
 from promise_check.fleet import Fleet, require_condition
 from promise_check.provisioning import format_addresses
 from promise_check.releases import stage_release
-from promise_check.scenarios import change_roster, extend_sample, hold_and_heal
+from promise_check.scenarios import change_roster, extend_sample, get_minority_size, hold_and_heal
 
 MAX_SWITCH_DELAY = 3  # Seconds from the first switch, within which a kill interrupts some step of the others.
 
@@ -165,3 +166,71 @@ async def run_upgrades_with_controls(fleet: Fleet) -> None:
         await operator.heal_and_resume()
         await observe_releases(fleet, version)
     await operator.finish_run()
+
+
+async def run_unready_dialable_site(fleet: Fleet) -> None:
+    """Over three quarters have staged the release, but they are behind NAT, and connected only through the others."""
+    keep_first_command(fleet)
+    command = stage_everywhere(fleet, version := "90.0.0", 1)
+    dialable = [peer for peer in fleet.members if fleet.sites[peer] not in fleet.settings.nat_sites]
+    uninstall_release(fleet, dialable, version)
+    result = await fleet.try_command(fleet.members[-1], "upgrade", version)
+    require_condition(result["exit_code"] == 1, f"upgrade without {dialable} returned {result}")
+    await fleet.wait_for_progress()
+    install_release(fleet, dialable, version)
+    await upgrade_fleet(fleet, version, command)
+    await fleet.wait_for_progress()
+
+
+async def run_missing_releases(fleet: Fleet) -> None:
+    """A box restarts without a committed patch release, and then without the one that has migrated its store."""
+    keep_first_command(fleet)
+    (victim,) = victims = extend_sample(fleet, [], 1)
+
+    def get_state() -> list[str | None]:
+        return [fleet.clients.statuses[victim].get(field) for field in ("release", "state")]
+
+    await upgrade_fleet(fleet, "90.0.0", stage_everywhere(fleet, "90.0.0", 1, has_new_store=False))
+    await fleet.wait_for_progress()
+    command = stage_everywhere(fleet, "90.0.1", 1, has_new_store=False)
+    uninstall_release(fleet, victims, "90.0.1")
+    await upgrade_fleet(fleet, "90.0.1", command, victims)
+    await fleet.observe_value("upgrade_error", victims, lambda: fleet.list_reporting_peers("upgrade_error"))
+    await faults.kill_peers(fleet, victims)
+    await wait_until(lambda: get_state() == [None, "down"], 30)
+    fleet.start_peers(victims)
+    await fleet.observe_value("a box that lacks the patch release", ["90.0.0", "active"], get_state, 60)
+    install_release(fleet, victims, "90.0.1")
+    await hold_and_heal(fleet, 0)
+
+    await upgrade_fleet(fleet, "90.1.0", stage_everywhere(fleet, "90.1.0", 2))
+    await fleet.wait_for_progress()
+    stage_everywhere(fleet, "90.2.0", 3)
+    await faults.kill_peers(fleet, victims)
+    uninstall_release(fleet, victims, "90.1.0")
+    fleet.impaired.add(victim)
+    fleet.start_peers(victims)
+    has_exited = await wait_until(lambda: faults.has_exited(fleet.processes[victim]), 30)
+    fleet.record_value("peers in the uncommitted release", [], list_switched_peers(fleet, "90.2.0"))
+    require_condition(has_exited, f"{victim} runs without the release of its store")
+    fleet.stopped.add(victim)
+    install_release(fleet, victims, "90.1.0")
+    await hold_and_heal(fleet, 0)
+
+
+async def run_upgrade_after_recovery(fleet: Fleet) -> None:
+    """A cut-off minority is recovered and upgraded. The majority, which still commits, returns without the release."""
+    keep_first_command(fleet)
+    command = stage_everywhere(fleet, version := "90.0.0", 1)
+    survivors = sorted(extend_sample(fleet, [], get_minority_size(fleet)))
+    uninstall_release(fleet, lost := fleet.list_other_members(survivors), version)
+    await recovery.exclude_from_history(fleet, lost)
+    fleet.impaired.update(lost)
+    await faults.partition_peers(fleet, survivors)
+    result = await recovery.recover_fleet(fleet, lost)
+    await fleet.wait_for_progress()
+    await upgrade_fleet(fleet, version, command)
+    await fleet.wait_for_progress()
+    if result["missing_rounds"]:
+        await recovery.restore_rounds(fleet, lost, result["missing_rounds"])
+    await recovery.return_lost_peers(fleet, lost)

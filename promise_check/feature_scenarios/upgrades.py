@@ -16,10 +16,12 @@ SWITCH_MESSAGE = b'"message": "switching to release '
 HELD_ROUND_PERIOD = 20  # Seconds, in which the coordinator does not change.
 
 
-def stage_everywhere(fleet: Fleet, version: str, format_increment: int) -> list[str]:
+def stage_everywhere(
+    fleet: Fleet, version: str, format_increment: int, has_new_store: bool = True
+) -> list[str]:
     """Return the command of the new release."""
     directory = fleet.directory / "fleet" / version
-    command = build_release(find_package(fleet.old_command), directory, format_increment)
+    command = build_release(find_package(fleet.old_command), directory, format_increment, has_new_store)
     for peer in fleet.members:
         stage_release(directory, fleet.get_peer_directory(peer))
     return command
