@@ -117,7 +117,8 @@ async def upgrade_with_roster_changes(fleet: Fleet, version: str, command: list[
     install_release(fleet, [peer], version)
     await upgrade_fleet(fleet, version, command, [peer])
     await fleet.wait_for_progress()
-    await change_roster(fleet, "remove", (await faults.find_role(fleet, "hub"))["peer"])
+    # The check `trainers` cannot tell that the last result of a removed peer's trainer was never acknowledged.
+    await change_roster(fleet, "remove", min(fleet.intact - fleet.clients.trainer_peers))
 
 
 async def upgrade_with_deferred_updates(fleet: Fleet, version: str, command: list[str]) -> None:
