@@ -441,6 +441,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Independent test of the closing of keys](independent-test-of-key-closing.md)
 - [Independent test of the order of recoveries](independent-test-of-epochs.md)
 - [Independent test of the symbols](independent-test-of-symbols.md)
+- [Independent test of NAT, upgrades and monitoring](independent-test-of-nat-and-upgrades.md)
 - [Model check of the commit protocol](model-check.md)
 - [One job per package, and standard names](package-layout.md)
 - [One set of checks for the testbed and the promise check](shared-checkers.md)

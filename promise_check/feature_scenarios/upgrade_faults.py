@@ -94,6 +94,7 @@ async def upgrade_with_lost_stores(fleet: Fleet, version: str, command: list[str
 
 async def upgrade_with_power_cuts(fleet: Fleet, version: str, command: list[str]) -> None:
     """Every box is killed during the switch, and again during the start that follows."""
+    fleet.record_conditions(f"upgrade to {version}")  # The switch closes the clients' connections.
     upgrade = asyncio.create_task(fleet.try_command(fleet.members[0], "upgrade", version))
     require_condition(
         await wait_until(lambda: list_switched_peers(fleet, version), 90), "no peer has switched"
@@ -158,6 +159,12 @@ async def run_upgrades_with_controls(fleet: Fleet) -> None:
         await operator.set_file()
         await operator.set_pause()
         await upgrade_fleet(fleet, version, command, victims)
+        fleet.impaired.update(
+            fleet.members
+        )  # Every peer has restarted, so an exact fleet may lose its momentum.
+        fleet.record_conditions("restart for the upgrade")
+        fleet.impaired = set(victims)
+        fleet.record_conditions("end of the restart")
         await wait_until(lambda: fleet.intact <= set(fleet.clients.list_active_peers()), 60)
         await operator.run_commands(2)
         await operator.prune_rounds()

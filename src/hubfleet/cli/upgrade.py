@@ -12,6 +12,7 @@ from hubfleet.errors import ConfigurationError, UnavailableError
 from hubfleet.ledger.errors import ChangeRefusedError
 from hubfleet.runtime.text import format_list
 from hubfleet.upgrade.proof import Release, decode_release, sign_order
+from hubfleet.upgrade.survey import UNFINISHED_ERROR
 
 SURVEY_SECONDS = 40.0
 
@@ -47,7 +48,10 @@ def _check_staging(command: ChangeCommand, version: str) -> list[str]:
     for name in roster.by_name:
         if (report := reports.get(name)) is None:
             causes.setdefault("no answer", []).append(name)
-        elif version not in (report.release, *report.staged_releases):
+        elif report.staging_error == UNFINISHED_ERROR or version not in (
+            report.release,
+            *report.staged_releases,
+        ):
             causes.setdefault(report.staging_error or "not installed", []).append(name)
         elif not report.is_voter:
             causes.setdefault("no voter", []).append(name)

@@ -17,6 +17,7 @@ from hubfleet.upgrade.switch import Installation
 MAX_KNOWN_FLOOD_COUNT = 256
 MAX_TEXT_LENGTH = 200
 RESPONSE_DELAY_HEARTBEATS = 0.01
+UNFINISHED_ERROR = "its check is unfinished, so any staged release is from the previous one"
 
 
 class ReleaseReport(msgspec.Struct, frozen=True):
@@ -38,8 +39,8 @@ class GetReleases(Message, frozen=True):
 class Releases(Message, frozen=True):
     flood_id: tuple[int, int]
     reports: dict[PeerId, ReleaseReport]
-    running: dict[PeerId, str]
-    """The release of each peer whose check is unfinished, or that may have no link because of its wire version."""
+    running: dict[PeerId, ReleaseReport]
+    """A provisional report of each peer whose check is unfinished, or whose wire version may prevent a link."""
 
 
 def _merge_responses(first: Releases, second: Releases) -> Releases:
@@ -52,7 +53,9 @@ class ReleaseSurvey:
         self._context = context = peer.components.context
         self._installation = installation
         self._floods: dict[tuple[int, int], Convergecast[Releases]] = {}
-        self._check: asyncio.Task[dict[str, str | None]] | None = None
+        self._check: asyncio.Task[None] | None = None
+        self._errors: dict[str, str | None] = {}
+        """By release, from the latest finished check."""
         self._responses: dict[int, Releases] = {}
         """The merged responses to each survey that this peer runs."""
         self._received = Signal()
@@ -79,9 +82,7 @@ class ReleaseSurvey:
                     break
         finally:
             del self._responses[survey_id]
-        error = "no report, since its check is unfinished or it is not upgraded"
-        unreported = {key: ReleaseReport(release, (), error) for key, release in merged.running.items()}
-        return unreported | merged.reports
+        return merged.running | merged.reports
 
     def _on_request(self, parent: Channel | None, request: GetReleases) -> None:
         if request.flood_id in self._floods:
@@ -97,25 +98,23 @@ class ReleaseSurvey:
         if not has_bit(decode_bitmap(request.reported), self._context.peer_id):
             self._context.tasks.spawn(self._send_report(request.flood_id, self._check))
 
-    async def _check_releases(self) -> dict[str, str | None]:
+    async def _check_releases(self) -> None:
         releases = await self._installation.list_releases()
-        return {str(release): await self._installation.check_release(release) for release in releases}
+        self._errors = {str(release): await self._installation.check_release(release) for release in releases}
 
-    async def _send_report(
-        self, flood_id: tuple[int, int], check: asyncio.Task[dict[str, str | None]]
-    ) -> None:
-        peer, reports, running = self._peer, {}, self._peer.get_outdated_peers()
-        if (await asyncio.wait([check], timeout=self._context.heartbeat_interval / 4))[0]:
-            errors = "; ".join(f"{release}: {error}" for release, error in check.result().items() if error)
-            reports[self._context.peer_id] = ReleaseReport(
-                peer.release,
-                tuple(release for release, error in check.result().items() if not error),
-                errors[:MAX_TEXT_LENGTH] or None,
-                peer.trainer_version and peer.trainer_version[:MAX_TEXT_LENGTH],
-                peer.components.catch_up.is_voter,
-            )
-        else:
-            running[self._context.peer_id] = str(peer.release)
+    async def _send_report(self, flood_id: tuple[int, int], check: asyncio.Task[None]) -> None:
+        is_finished, _ = await asyncio.wait([check], timeout=self._context.heartbeat_interval / 4)
+        peer, reports = self._peer, dict[PeerId, ReleaseReport]()
+        outdated = peer.get_outdated_peers().items()
+        running = {key: ReleaseReport(release, (), "it is not upgraded") for key, release in outdated}
+        errors = "; ".join(f"{release}: {error}" for release, error in self._errors.items() if error)
+        (reports if is_finished else running)[self._context.peer_id] = ReleaseReport(
+            peer.release,
+            tuple(release for release, error in self._errors.items() if not error),
+            (errors[:MAX_TEXT_LENGTH] or None) if is_finished else UNFINISHED_ERROR,
+            peer.trainer_version and peer.trainer_version[:MAX_TEXT_LENGTH],
+            peer.components.catch_up.is_voter,
+        )
         self._on_response(None, Releases(flood_id, reports, running))
 
     def _on_response(self, channel: Channel | None, response: Releases) -> None:
