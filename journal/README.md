@@ -456,6 +456,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [The lowest dependency versions](lowest-dependency-versions.md)
 - [The new round on 4,000 real peers](round-of-4000-peers.md)
 - [Where the time goes](where-the-time-goes.md)
+- [From the announcement to the next hand-in](after-the-announcement.md)
 - [The simulator](simulator.md)
 - [The table of scenarios](scenario-table.md)
 - [The testbed](testbed.md)
