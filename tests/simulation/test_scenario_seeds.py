@@ -88,10 +88,11 @@ def test_sweep_meets_its_limit_with_recorded_sample_counts(monkeypatch):
     assert not run_scenario(SCENARIOS["capacity/sweep-70-percent"], 7).failures
 
 
-def test_neighbours_of_a_slow_importer_catch_up_in_time():
-    """The row ends before the deadline of promise P4. On this seed, its relay is also the site's importer."""
+@pytest.mark.parametrize("seed", [2, 11])
+def test_neighbours_of_a_slow_importer_catch_up_in_time(seed):
+    """The row ends before the deadline of promise P4. On these seeds, its relay is also the site's importer."""
     scenario = SCENARIOS["slow-links/relay-port-slow-after-acknowledgement"]
-    assert not run_scenario(replace(scenario, steps=[*scenario.steps, Sleep(65.0)]), 2).failures
+    assert not run_scenario(replace(scenario, steps=[*scenario.steps, Sleep(65.0)]), seed).failures
 
 
 @pytest.mark.parametrize("pattern", SEEDS_BY_PATTERN)

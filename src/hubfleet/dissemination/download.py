@@ -81,7 +81,9 @@ class Download:
     def is_receiving(self, neighbours: Collection[int]) -> bool:
         """Return whether one of neighbours is sending a chunk. On a slow link, that can take several rounds."""
         is_recent = self.get_idle_seconds() < MAX_CHUNK_SECONDS
-        return is_recent and any(self._request_counts[peer_id] for peer_id in neighbours)
+        # An overdue source in the site is slow itself, and a later round has other sources.
+        overdue = set(filter(self._context.is_in_site, self._slow_sources))
+        return is_recent and any(self._request_counts[item] for item in neighbours if item not in overdue)
 
     def estimate_total_seconds(self) -> float:
         """Return the duration of the whole download at its mean rate, if the next chunk arrived now."""
