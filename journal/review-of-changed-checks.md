@@ -217,3 +217,29 @@ A model that wrote none of these changes read them. Those that only follow a nam
 | An origin that cannot catch up abandons its quorum read (d895b363) | Read, not run in a model. An abandoned read gives no result, as a preempted one does, and the conditions of a result are unchanged |
 | `recover_mistake` records its first command (5f84146) | Holds. That allows suspensions from then on, so a new observation requires none before the contact |
 | `test_upload_finishes_although_its_queue_outlasts…` at 128 kbit/s (65a9e56) | Holds. It never ran at 100 kbit/s, which is below the supported rate. The queue's 3 s still exceed the request timeout of 2.5 s, and it now requires every update |
+
+## Changes after ae56f93f
+
+A model that wrote none of these changes read them. The figures are simulated. Changes that only follow a name or a signature are not listed.
+
+| change | verdict |
+| --- | --- |
+| `test_stable_path_is_deferred_only…` stops the load before it waits (dea01024) | **Weakened, and restored.** It no longer showed that a model is published while rounds go on. That round or a later one must again arrive within 30 s, under load |
+| Behind NAT, the random operator keeps one dialable address of the first roster, and a hop needs a known address | **Narrower, by an assumption.** Nobody can dial a wiped one-box site, and it knows no address, so no protocol passes seed 1600000288. Older seeds are unchanged. The operator's rule also excluded new addresses for every dialable member without a wipe, which a new test covers |
+| The planted bug that drops a rounded tensor needs 200 samples (e6d3c93e) | The checker is unchanged, and this is its limit. In 6 rounds it found the bug at 21% to 41% of the samples, and missed it at 1%. A dropped update is found at any weight, by its exact tensor |
+| The slow disk of `test_stable_path.py` has a constant latency (8f4ab2c0) | As strict. With the random latency, seeds 0 to 3 write 11, 7, 9 and 9 of 12 rounds and publish the last in time. The manual allows a write after a fast one, so the limit of 10 was wrong for it |
+| `chunk_count=16` in `compact/sizes-and-round-time` (bd377273) | The same limits and the original workload. The simulator had charged the headers of 123 chunks 30 times. It no longer exercises the product's own chunk size |
+| The wait in `test_full_archive.py` (15f3f43a) | Holds. A quarantined peer's update may be deferred, and every acknowledged update must still commit. No test on real processes now submits during that quarantine and then requires the inclusion |
+| The window of `test_search.py` (e1b06b68) | As strict. It starts one heartbeat into the scan instead of 1 s, and still requires the exact set of probes |
+| Waits for an enrolment (2143ebcc, a4cbf9b4), for a restart in `controls_recovery`, and against an empty round in `test_model_set.py` | Preconditions only. The assertions are the same |
+| A link's payload share is measured after the drain (b447d4b2) | As strict. Both counts now cover the same bytes, and the limits are the same |
+| `test_last_percent_gets_a_quarter…` expects 5 s instead of 3 s for 5% (5d57f6a0) | It follows the close rule, which returned to that of the release. The case of 1% is the same |
+| `test_diagnosis.py`, `test_dashboard.py`, `test_alerts.py` | As strict, or stricter. Without the truncation to 5 names, an absent name means more. A metric family without samples counts as documented, but each alert still needs a sample |
+| The mock in `test_update_listing.py` | As strict. It answers one new call, which no assertion reads |
+| The cases of open and public files in `test_local_disk.py`, and the simulator's excuses for spare files | Their mechanism is gone. The state file, the only other caller, needs only hard links |
+| A simulated box without the committed release is not healthy, and two sites behind NAT have no path | Both follow the documented conditions, and apply only to the new runs |
+| The simulator's `get_version` covers a file's content | **Milder than a real disk,** where a flipped bit changes no `st_ctime`. Such damage in the 30 s before a vote has the effect of damage just after it, which the runs inject |
+| Seven marks of expected failures are gone | Stricter |
+
+The running sums, the addition in place, the merged heartbeat responses and `upgrade/` were read for a lost, doubled or miscounted item, and none was found. Each running sum still
+meets the checksum of its terms. A merged response can drop a promise or a vote but add none, and its `latest_vote` is the highest of a superset of the promisers.

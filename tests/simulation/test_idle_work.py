@@ -79,13 +79,18 @@ def test_chain_is_read_before_the_candidate_and_again_only_after_a_change(damage
 @pytest.mark.parametrize(("round_period", "is_deferred"), [(0.0, True), (30.0, False), (300.0, False)])
 def test_stable_path_is_deferred_only_in_back_to_back_rounds(round_period, is_deferred):
     def count_published():
+        """Count the hosts that have published the round of view, or a later one."""
+        hashes = {item.model_hash for item in simulation.history.views.values() if item.round >= view.round}
         models = (host.disk.files.get_file(store.STABLE_PATH).data for host in simulation.hosts)
-        return sum(store.hash_model(model) == view.model_hash for model in models)
+        return sum(store.hash_model(model) in hashes for model in models)
 
     with create_simulation(round_period) as simulation:
         view = run_to_round(simulation, 3)
         simulation.run_for(1.0)
         assert count_published() == (0 if is_deferred else len(simulation.hosts))
+        simulation.run_until(
+            lambda: count_published() == len(simulation.hosts), 30, "a publication under load"
+        )
 
         simulation.workload.is_submitting = False
         simulation.run_for(30.0)  # The last round with updates commits.

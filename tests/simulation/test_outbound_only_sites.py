@@ -235,3 +235,20 @@ def test_site_stops_and_resumes_being_a_hub_with_a_roster_change():
             assert_round_includes_every_peer(simulation, number + 3)
             assert ("p0" in simulation.history.views[number + 3].hubs) == is_hub
         simulation.finish()
+
+
+@pytest.mark.parametrize("group_size", [1, 3])
+def test_sites_follow_new_addresses_of_every_dialable_member(group_size):
+    """The operator of the random runs always keeps one address of the first roster."""
+    with run_fleet((1, 1, 1), (2, 1)) as simulation:
+        hosts = simulation.hosts
+        for start in range(0, 3, group_size):
+            group = hosts[start : start + group_size]
+            moved = [msgspec.structs.replace(host.member, address=f"{host}.invalid:1") for host in group]
+            simulation.wait_for_round(commit_change(simulation, hosts[-1], updated=moved), hosts)
+        for host in hosts[3:]:
+            host.kill()
+            host.start()
+
+        assert_round_includes_every_peer(simulation, simulation.history.latest_round + 3)
+        simulation.finish()
