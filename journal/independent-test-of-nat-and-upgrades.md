@@ -26,7 +26,7 @@ One run each, unless stated.
 
 | area | what was combined |
 | --- | --- |
-| Upgrades | Two sites behind NAT, with a commit that one peer has learnt. An unfinished and a failing installation. A wiped and a restored store. Kills of the whole fleet in the switch. A box that is added before and started after it. Deferred updates. A full and a frozen disk. Two upgrades while a box is off. A pause, `model set`, prunes and recoveries around it |
+| Upgrades | Two sites behind NAT, with a commit that one peer has learnt. An unfinished and a failing installation. A wiped and a restored store. Kills of the whole fleet in the switch. A box that is added before and started after it. Deferred updates. A full and a frozen disk. Two upgrades while a box is off. A pause, `model set`, prunes and recoveries around it. After the fixes: a lost majority that alone has the release is suspended, and boxes without a patch release rejoin a recovered fleet with a wiped and a restored store |
 | The check of a release | Under `strace` it opened no file for writing |
 | NAT | All controls, in the compact precision. Equal private addresses in three sites under the random faults, and the four roster changes that would make them collide were refused. A site that moves behind NAT before and after the roster says so. Every flow dropped each 12 to 25 s. A forwarder that is killed, frozen or cut off. Nine commands through a box behind NAT. `recover` found the survivors behind NAT in 8 of 8 plans |
 | `sites` | Shares and losses equalled the records' in every window whose records were all available. Without a fault, the WAN bytes were between the kernel's count and that of two rounds earlier. A window of 6 rounds with a kill of every peer had about a quarter less, as the manual says |
