@@ -116,3 +116,16 @@ def test_relay_that_learns_of_a_commit_before_its_sender_is_not_avoided():
             return components.context.ledger.round, components.routes.get_skipped()
 
         assert simulation.call_peer(sender, commit_round) == (2, set())
+
+
+def test_relay_does_not_wait_for_an_update_that_has_bypassed_it():
+    with run_fleet(site_count=2, site_size=12, hub_count=2) as (simulation, _):
+        order = simulation.hosts[0].peer.components.routes.get_tree(2).order
+
+        async def suspect_relay(peer):
+            peer.components.routes.suspect(order[1], TimeoutError(), 0.0)
+
+        simulation.call_peer(simulation.hosts[order[-1]], suspect_relay)
+        assert simulation.wait_for_round(3) < TRAINING_SECONDS + 1.5
+        simulation.wait_for_round(3, simulation.hosts)
+        assert len(simulation.hosts[0].ledger.record.body.batches) == 2
