@@ -23,6 +23,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Coordinators stepped down in turn behind a slow former hub](stall-behind-a-former-hub.md)
 - [Data path](data-path.md)
 - [Failing over in seconds](fast-failover.md)
+- [Rounds under faults, and the coordinator's cost](rounds-under-faults.md)
 - [Hub election](hub-election.md)
 - [Hubs with slow disks were replaced one at a time](slow-hubs-in-turn.md)
 - [Newer batches delayed a site's oldest one](overtaken-batches.md)
