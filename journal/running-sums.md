@@ -64,6 +64,20 @@ Milliseconds for 20M values, on the same VM: encoding an update 330, of which ro
 **Spare files are deleted.** They had saved 12% of a round in release 0.2. `benchmarks.rounds` with 500 real peers in the exact precision, alternated on one 32-core VM, had mean rounds of 10.1, 9.7 and 9.4 s with them,
 and 9.5, 12.2 and 8.9 s without. Single rounds took 5 to 20 s in both, so a loss of 10% is not excluded. A box with a disk of its own gains nothing from them, and they held up to 11 models of space.
 
+## The main benchmark
+24 real peers with 80 MB in the compact precision, alternated on one 32-core VM. All runs passed. The newer commit also has the changes to the dissemination and the collection, so the gain is that of all of them.
+
+| commit, run | median round, s | p99, s | written, M | CPU per box, s | largest peak RSS, MiB | the VM's wait for its host, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `466b6c6f`, 1 | 9.56 | 11.2 | 1.30 | 2.43 | 335 | 111 |
+| `7b826a9b`, 1 | 9.34 | 9.9 | 1.52 | 2.10 | 438 | 81 |
+| `466b6c6f`, 2 | 10.04 | 11.4 | 1.56 | 2.40 | 338 | 98 |
+| `7b826a9b`, 2 | 9.70 | 10.0 | 1.51 | 2.12 | 433 | 34 |
+| `466b6c6f`, 3 | 9.24 | 9.7 | 1.52 | 2.13 | 331 | 16 |
+| `7b826a9b`, 3 | 8.94 | 9.4 | 1.51 | 1.88 | 441 | 6 |
+
+The CPU time is 12% to 14% lower in each pair, but the VM also waited less in each newer run. The target of 1.2 s is missed. Of the 1.51 M written, the symbols are 0.16 M with 24 peers, and 0.001 M with 4,000.
+
 ## Kept
 | pass | ms | why |
 | --- | --- | --- |

@@ -114,5 +114,5 @@ Ranked by size. Sizes are counted from files and functions; none of these deleti
 | `LruCache`, as `cachetools` | 31 | A dependency |
 | `Layout.apply_delta` | 14 | Only tests call it, as their reference, so it would move there |
 
-Spare files save 12% of a round at 400 peers ([round-speed.md](round-speed.md)). The coordinator's diagnosis of a slow receiver is what the test of a slow downlink
+Spare files were [deleted later](running-sums.md#passes-of-each-box). The coordinator's diagnosis of a slow receiver is what the test of a slow downlink
 asserts. The resolver and the worker pool exist because the standard versions block or cost more.
