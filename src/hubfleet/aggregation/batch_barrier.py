@@ -66,8 +66,8 @@ class BatchBarrier:
         if max(transfers.get_stated_seconds(), seconds) < settings.round_period:
             return 0.0
         # No round waits for such an upload. The site's peers hear of its end at different times, and must train on
-        # one base round, so they all start by the duration of an earlier upload.
-        is_predicted = seconds > settings.collect_timeout and uploaded_round < pending_rounds[0]
+        # one base round, so they all start by the duration of an earlier upload that has missed a round.
+        is_predicted = seconds > settings.collect_timeout and uploaded_round + 1 < pending_rounds[0]
         return seconds if is_predicted else math.inf
 
     def estimate_lead_seconds(self) -> float:

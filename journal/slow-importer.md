@@ -1,0 +1,13 @@
+# The neighbours of an importer with a slow port lag
+
+- **Found by** running `relay-port-slow-after-acknowledgement` for 65 s beyond its end. If the relay at 200 kbit/s is also the site's importer, its two healthy neighbours can lack a round for over 60 s (P4). All figures are simulated.
+- **Causes.** A download learns that a source is slow, and the next one has forgotten it. Each timeout halves the rate estimate of the whole LAN, so the next request to that source blocks its chunk for longer: 1.7, 3.5 and 6.9 s beyond the request timeout.
+  And a site follows any neighbour's partial download, also of an outdated round that only the slow peer still offers.
+
+| change | result |
+| --- | --- |
+| A late reply from the site no longer lowers the LAN's rate estimate. Kept | Seed 2 passes. Of 12 seeds, 11 fails |
+| An overdue source in the site no longer keeps an outdated download. Kept | Seed 11 passes, and seed 2 fails again |
+| No download asks a neighbour that is still sending an overdue reply. Not kept | That peer asks twice instead of four times, but the other neighbour misses P4 on seed 2 |
+
+**Open.** A verdict on a source should outlive the download, and `_find_site_target` should ignore the chunks of such a source. Both seeds are marked as expected to fail.
