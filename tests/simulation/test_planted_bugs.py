@@ -12,6 +12,7 @@ from hubfleet.consensus.voter import Voter
 from hubfleet.coordinator.round import Round
 from hubfleet.coordinator.round_driver import RoundDriver
 from hubfleet.ledger.ledger import Ledger
+from hubfleet.ledger.record import parse_update_key
 from hubfleet.ledger.roster import Roster, Settings
 from hubfleet.ledger.settled import SettledKeys
 from hubfleet.model import arithmetic
@@ -225,7 +226,11 @@ def test_expiry_of_an_update_whose_owner_keeps_its_store_is_caught(monkeypatch, 
         pytest.raises(Violation, match="is still not included") if has_bug else nullcontext(),
         run_fleet(2, 3, 2, settings=test_key_closing.SETTINGS, training_time=0.5) as simulation,
     ):
-        test_key_closing.defer_update_on_pair(simulation)
+        owner, _, update_id = test_key_closing.defer_update_on_pair(simulation)
+        # That update bypasses the workload, which reports all others to the checker.
+        history, (_, base_round) = simulation.history, parse_update_key(update_id)
+        submission = history.submissions[owner.name, base_round][-1]
+        simulation.monitor.exactly_once.check_acknowledgement(submission, update_id, history.latest_round)
         run_rounds(simulation, 5)
 
 
