@@ -87,3 +87,6 @@ Only a split of the limits over the hubs would change that, and they need fleet-
 - **A union of a constrained integer and a fixed tuple** crashed the garbage collector with msgspec. The bitmap entry is a struct for that reason.
 - **The reads of symbols after a heal** still go to the five replicas of each missed round, so they grow with the returning peers. They are paced, and no round waits for them.
 - **A returning site still sends two batches,** since two base rounds have two coefficients. **The two live hubs that were replaced** long before a timed round were not reproduced.
+- **`commit-gap/coordinator-loses-power-2-times` fails on seed 9** since `13624bdf` shifted its timing. The second coordinator is now the first to store the model, so it loses power before its shard has spread.
+  P5 then leaves 28 s, and the two hubs need about 32 s (estimated) for the resent shards and the lone boxes' new batches. All uploads share those links, so 2 to 7 of 14 updates arrive, where the row requires 8.
+  The others are in the next round. Uploading the batches in turn would finish more of them. Not tried.

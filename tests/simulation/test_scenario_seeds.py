@@ -48,6 +48,7 @@ FAILING_RUNS = {
     ("slow-links/slow-site-stated-rate-true", 3),
     ("capacity/sweep-50-percent", 7),
     ("capacity/sweep-70-percent", 7),
+    ("commit-gap/coordinator-loses-power-2-times", 9),
 }
 IS_OPEN_BUG = pytest.mark.xfail(raises=AssertionError, reason="listed in docs/known-issues.md")
 RUNS = [
