@@ -32,3 +32,8 @@ Six slow seeds fell from 25.3 to 31.2 s to 21.3 to 28.2 s, each by at least 2.4 
 `outdated-download-heartbeat-5` fails on seed 2, of 14 seeds: 50.4 s for a limit of 46.2 s, which is within P4. It took 50.6 s before the third request.
 The importer has only one request in flight throughout. The suspected cause is a request of the abandoned download that keeps the pacer's other slot. No fix was tried.
 The row now passes on seeds 0 to 39, in at most 44.0 s, and seed 2 is required. Release 0.3.0 passes that seed too; the change that ended the failure was not traced.
+
+## The only working fast source leaves
+
+`fast-neighbour-congested` took 29.5 s on seed 0, for a limit of 26.7 s. The link to the dialled source ended after 19 s, and the congested neighbour counted as a fast source until its request timed out.
+A download now needs a spare source again once the sender of its latest chunk is gone: 24.9 s (simulated).

@@ -153,6 +153,7 @@ class ImportPolicy:
         """A hub fetches these from the other hubs, also from slow ones, which a failover can leave."""
         self._dial_delay = CATCH_UP_DELAY_HEARTBEATS * heartbeat_interval
         self._supplied_time = math.inf
+        self._last_source: int | None = None
         self._offer_time = math.inf
         self._local_chunks = 0
         self._is_stalled = False
@@ -183,7 +184,7 @@ class ImportPolicy:
         return now - self._progress_time > timeout
 
     def note_progress(self, source: int, now: float) -> None:
-        self._progress_time, self.needs_spare_source = now, False
+        self._progress_time, self.needs_spare_source, self._last_source = now, False, source
         if source in self._site_peers:
             self._local_progress_time = now
 
@@ -212,6 +213,8 @@ class ImportPolicy:
         def is_fast(peer_id: int) -> bool:
             return self.get_rate(peer_id) >= self._fast_rate and self._is_preferred(peer_id, avoided)
 
+        if self._last_source not in (None, *sources, *self._site_peers):  # Its link has ended.
+            self.needs_spare_source, self._last_source = True, None
         suppliers = [peer_id for peer_id, chunks in sources.items() if chunks & missing]
         fast_count = sum(map(is_fast, suppliers))
         is_supplied = fast_count > self.needs_spare_source or not self._site_peers.isdisjoint(suppliers)
