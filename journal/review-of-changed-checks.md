@@ -233,12 +233,15 @@ A model that wrote none of these changes read them. The figures are simulated. C
 | The window of `test_search.py` (e1b06b68) | As strict. It starts one heartbeat into the scan instead of 1 s, and still requires the exact set of probes |
 | Waits for an enrolment (2143ebcc, a4cbf9b4), for a restart in `controls_recovery`, and against an empty round in `test_model_set.py` | Preconditions only. The assertions are the same |
 | A link's payload share is measured after the drain (b447d4b2) | As strict. Both counts now cover the same bytes, and the limits are the same |
-| `test_last_percent_gets_a_quarter…` expects 5 s instead of 3 s for 5% (5d57f6a0) | It follows the close rule, which returned to that of the release. The case of 1% is the same |
+| `test_last_percent_gets_a_quarter…` expects 5 s instead of 3 s for 5% (5d57f6a0) | It follows the close rule, which returned to that of 466b6c6f. The case of 1% is the same |
 | `test_diagnosis.py`, `test_dashboard.py`, `test_alerts.py` | As strict, or stricter. Without the truncation to 5 names, an absent name means more. A metric family without samples counts as documented, but each alert still needs a sample |
 | The mock in `test_update_listing.py` | As strict. It answers one new call, which no assertion reads |
 | The cases of open and public files in `test_local_disk.py`, and the simulator's excuses for spare files | Their mechanism is gone. The state file, the only other caller, needs only hard links |
 | A simulated box without the committed release is not healthy, and two sites behind NAT have no path | Both follow the documented conditions, and apply only to the new runs |
 | The simulator's `get_version` covers a file's content | **Milder than a real disk,** where a flipped bit changes no `st_ctime`. Such damage in the 30 s before a vote has the effect of damage just after it, which the runs inject |
+| `test_neighbours_of_a_slow_importer…` is expected to fail (4391ecfc) | **Weakened, and partly restored.** Seed 2 passed and was required until 43f8ae64. With that commit only seed 11 passes, and without it only seed 2, so it has moved the bug. Seed 11 is now required |
+| `upgrade_faults` removes a box without a trainer instead of a hub (f0e9b40b) | **Narrower.** The check `trainers` takes the refused last result of a removed box for a lost one. That scenario no longer removes a hub on purpose, or a training box |
+| `upgrade_controls` counts a switch as a restart of every peer | Holds. The manual lets an exact fleet lose its momentum then |
 | Seven marks of expected failures are gone | Stricter |
 
 The running sums, the addition in place, the merged heartbeat responses and `upgrade/` were read for a lost, doubled or miscounted item, and none was found. Each running sum still

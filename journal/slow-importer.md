@@ -10,4 +10,4 @@
 | An overdue source in the site no longer keeps an outdated download. Kept | Seed 11 passes, and seed 2 fails again |
 | No download asks a neighbour that is still sending an overdue reply. Not kept | That peer asks twice instead of four times, but the other neighbour misses P4 on seed 2 |
 
-**Open.** A verdict on a source should outlive the download, and `_find_site_target` should ignore the chunks of such a source. Both seeds are marked as expected to fail.
+**Open.** A verdict on a source should outlive the download, and `_find_site_target` should ignore the chunks of such a source. Seed 2 is marked as expected to fail.
