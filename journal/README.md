@@ -24,7 +24,9 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Data path](data-path.md)
 - [Failing over in seconds](fast-failover.md)
 - [Rounds under faults, and the coordinator's cost](rounds-under-faults.md)
+- [Grey failures on 400 peers](grey-failures.md)
 - [Hub election](hub-election.md)
+- [Hubs were also relays](hubs-as-relays.md)
 - [Hubs with slow disks were replaced one at a time](slow-hubs-in-turn.md)
 - [Newer batches delayed a site's oldest one](overtaken-batches.md)
 - [No commit for 600 s after the only fast uplink slowed](slow-only-hub.md)

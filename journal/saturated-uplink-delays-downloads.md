@@ -9,3 +9,20 @@
   It was rejected: `slow-site-stated-rate-too-high` uploaded too few batches, and a site that always downloads could upload nothing until its updates expire. A bounded pause is untested.
   A window that the site shares needs a new message.
 - **Test.** `test_site_with_a_saturated_uplink_and_a_fast_downlink_catches_up_in_time` is expected to fail. The simulator needs 128 kbit/s to show the lag, and no test covers the default timing.
+
+## Control traffic fills the uplink
+A count of the simulated site's frames contradicts the likely cause above, at least for 2 s rounds. Only one upload ran at a time, and it got 4 requests through in 160 s.
+Of the link's 16 KB/s, caches, heartbeats and adverts took 10, on about 35 links. The throttle delays only what other sites send, bounds each link and not the site, and starts after
+four changes of the ledger. In the compact precision it never started, since the requests for the ledger timed out. The simulator shares a link per connection and has no limit on its queue, which is harsh on uploads.
+
+Simulated, 240 s, seed 0 unless stated. Each row adds to the one above. Cells are the longest lag, and the site's included updates.
+
+| change | exact | compact |
+| --- | --- | --- |
+| None | Over 60 s, 0 | Over 60 s, 0 |
+| A lagging peer throttles both directions, and polls one link at a time | 46 s, 0 | Over 60 s, 0 |
+| Announced rounds count as lag | 20.5 s, 0 | Over 60 s, 6 |
+| The throttle lasts 30 s beyond the lag; seeds 0 and 1 | 16.5 and 28 s, 6 and 6 | 12 and 28.5 s, 83 and 77 |
+
+**Not merged.** A peer that lagged once would answer heartbeats late for 30 s, and the effect of that on slow disks and overloaded fleets is unmeasured. The 12 peers on 400 kbit/s of the other test missed P4 with the first two changes,
+and in the exact precision also with a permanent throttle. Rounds of the default period were not run. `experiments/polled_links.patch` has the first two changes, for c054c603. The runs also made `ModelDisseminator.is_lagging` use the throttle's count.
