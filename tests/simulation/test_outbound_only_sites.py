@@ -14,6 +14,7 @@ from simulator import FleetConfig, Simulation, Site
 from tests.simulation.fleets import assert_round_includes_every_peer
 from tests.simulation.test_membership import commit_change
 from tests.simulation.test_recovery import collect_status, recover_fleet
+from tests.simulation.test_removal_checks import get_refusal
 
 
 @contextmanager
@@ -235,6 +236,22 @@ def test_site_stops_and_resumes_being_a_hub_with_a_roster_change():
             assert_round_includes_every_peer(simulation, number + 3)
             assert ("p0" in simulation.history.views[number + 3].hubs) == is_hub
         simulation.finish()
+
+
+@pytest.mark.parametrize("via_index", [0, 1, 3], ids=["dialable", "declared dialable", "outbound-only"])
+def test_last_reachable_site_stays_dialable_until_another_accepts_connections(via_index):
+    with run_fleet((1,), (2, 2)) as simulation:
+        hosts, via = simulation.hosts, simulation.hosts[via_index]
+        simulation.wait_for_round(commit_change(simulation, via, outbound_only_sites=("s2",)), hosts)
+
+        for fields in ({"outbound_only_sites": ("s0", "s2")}, {"removed": hosts[:1]}):
+            assert "no member that stays dialable" in get_refusal(simulation, via, **fields)
+
+        simulation.network.nat_peers -= {1, 2}
+        simulation.network.nat_dial_count = 0
+        simulation.run_for(70.0)  # The next DialBackRequest.
+        number = commit_change(simulation, via, outbound_only_sites=("s0", "s2"))
+        assert_round_includes_every_peer(simulation, number + 2)
 
 
 @pytest.mark.parametrize("group_size", [1, 3])

@@ -19,6 +19,7 @@ from hubfleet.consensus.messages import Heartbeat
 from hubfleet.consensus.paxos import Ballot
 from hubfleet.dissemination.model_buffer import ModelBuffer
 from hubfleet.errors import UnavailableError
+from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.change import Change, SignedChange
 from hubfleet.ledger.errors import ChangeRefusedError, InvalidSignatureError
 from hubfleet.ledger.record import ModelManifest
@@ -34,6 +35,7 @@ from hubfleet.membership.member_drain import (
     serve_preparation,
 )
 from hubfleet.membership.pending_change import ProposeChange
+from hubfleet.overlay.election import Status
 from hubfleet.overlay.plan import CandidateDelta
 from hubfleet.recovery.fork_monitor import KnownBranches
 from hubfleet.runtime.buffers import Buffer
@@ -46,6 +48,7 @@ UPLOAD_STEP = "the upload of the model"
 """The client answers this ChangeView.waiting_for with add_model."""
 RETRY_HEARTBEATS = 0.5
 ROUND_TRIP_SAMPLE_COUNT = 3  # The first one may include a handshake.
+MAX_CONCURRENT_HANDSHAKES = 8
 MAX_STAGING_COUNT = 2
 """A round that stages the change and commits without it has waited for a timeout. A crash can cause that once."""
 
@@ -240,6 +243,8 @@ class Changes:
                 await self._check_round_trips(attempt.signed, roster)
             if attempt.replacement and attempt.replacement.size > self._components.layout.model_size:
                 await self._check_disk_space(attempt.signed, attempt.replacement, roster)
+            if roster.outbound_only_sites and len(roster.by_site) > 1:
+                await self._check_dialable_members(roster)
             attempt.has_checked_members = True  # heartbeat may be several rounds old by now.
         if len(attempt.staged_rounds) >= MAX_STAGING_COUNT and heartbeat.round > attempt.offered_round:
             if attempt.offered_round <= self._context.ledger.round:
@@ -291,6 +296,32 @@ class Changes:
             raise ChangeRefusedError(
                 f"--heartbeat-interval {interval:g} is below the round-trip time: {len(results)} members answer, "
                 f"and only {count} of them within {interval:g} s"
+            )
+
+    async def _check_dialable_members(self, roster: Roster) -> None:
+        """If every remaining dialable member is in fact behind NAT, no change could correct it."""
+        context, old_roster = self._context, self._context.roster
+        old_ids = {item for peer_ids in old_roster.dialable_sites.values() for item in peer_ids}
+        kept_ids = old_ids & {item for peer_ids in roster.dialable_sites.values() for item in peer_ids}
+        if kept_ids == old_ids:
+            return
+        kept_ids = {item for item in kept_ids if roster.by_id[item].address == old_roster.by_id[item].address}
+        dial_back_status = self._components.elevator.dial_back.status
+        is_verified = context.peer_id in kept_ids and dial_back_status == Status.REACHABLE
+
+        async def verify_member(peer_id: int) -> None:
+            nonlocal is_verified
+            is_live = has_bit(context.ledger.record.live_peers, peer_id)
+            if is_live and not (is_verified or context.is_in_site(peer_id)):
+                async with asyncio.timeout(context.settings.request_timeout):
+                    await context.messenger.probe_handshake(peer_id)
+                is_verified = True
+
+        await collect_responses(sorted(kept_ids), verify_member, MAX_CONCURRENT_HANDSHAKES)
+        if not is_verified:
+            raise ChangeRefusedError(
+                "no member that stays dialable is known to accept connections from other sites, so the sites "
+                "could not reconnect; make one reachable first, or send the change through one that is"
             )
 
     async def _check_disk_space(self, signed: SignedChange, replacement: Replacement, roster: Roster) -> None:

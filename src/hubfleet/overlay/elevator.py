@@ -49,7 +49,7 @@ class Elevator:
         self._cycle_timer = Debouncer(self._run_stale_cycles)
         self._broadcast = LazyBroadcast(context, links, 2 * INTERIOR_CYCLE_HEARTBEATS)
         self._stale_rounds: set[int] = set()
-        self._probe = DialBackProbe(context, links, self._schedule_all_cycles)
+        self.dial_back = DialBackProbe(context, links, self._schedule_all_cycles)
         context.messenger.subscribe(Cache, self._on_cache)
         context.ledger_changed.subscribe(self._on_ledger_changed)
         links.up_callbacks.append(self._on_link_up)
@@ -117,7 +117,7 @@ class Elevator:
         status = self._get_status()
         for heartbeat_count in itertools.count(1):
             await asyncio.sleep(self._context.heartbeat_interval)
-            self._probe.send_request_if_due()
+            self.dial_back.send_request_if_due()
             election = self._elections.get(self.current.round + 1, self.current)
             if heartbeat_count % REFRESH_HEARTBEATS == 0:
                 election.refresh()
@@ -139,7 +139,7 @@ class Elevator:
         if not (self._links.is_gateway() and self._links.list_remote()):
             return Status.INTERIOR
         is_overloaded = self._context.ledger.round < self._overload_end_round
-        return max(self._probe.status, Status.OVERLOADED) if is_overloaded else self._probe.status
+        return max(self.dial_back.status, Status.OVERLOADED) if is_overloaded else self.dial_back.status
 
     def _start(self, round_number: int, attempt: int, previous_hubs: Collection[int]) -> Election:
         context, record = self._context, self._context.ledger.record
