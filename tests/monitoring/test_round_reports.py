@@ -73,11 +73,7 @@ def test_round_includes_an_outage_of_the_whole_fleet_in_its_duration():
         simulation, observer = fleet.simulation, fleet.hosts[0]
         simulation.run_for(1.0)
         round_number = observer.ledger.round + 1
-        for host in fleet.hosts:
-            host.kill()
-        simulation.run_for(900.0)
-        for host in fleet.hosts:
-            host.start()
+        restart_fleet(simulation, 900.0)
         simulation.wait_for_round(round_number + 1, fleet.hosts)
 
         parent, times, child = (fetch_times(fleet, observer, round_number + item) for item in (-1, 0, 1))
@@ -85,6 +81,60 @@ def test_round_includes_an_outage_of_the_whole_fleet_in_its_duration():
         assert times.duration_seconds == pytest.approx(times.time - parent.time, abs=1)
         assert times.slowest_phase == "failover" and times.phase_seconds["failover"] > 900
         assert "failover" not in child.phase_seconds
+
+
+def restart_fleet(simulation, outage_seconds):
+    for host in simulation.hosts:
+        host.kill()
+    simulation.run_for(outage_seconds)
+    for host in simulation.hosts:
+        host.start()
+
+
+def test_round_includes_an_outage_that_begins_after_its_votes():
+    with run_fleet(3, 2, 2, training_time=5.0, round_period=0.0) as fleet:
+        simulation, observer = fleet.simulation, fleet.hosts[0]
+        simulation.run_for(1.0)
+        round_number = observer.ledger.round + 1
+        for host in fleet.hosts:
+            host.peer.components.follower._add_votes = lambda vote, voters: None
+        (coordinator,) = simulation.find_hosts_with_role("coordinator")
+        state = coordinator.peer.driver.coordinator.round
+        simulation.run_until(lambda: state.voters.bit_count() >= 4, 60, "the votes of a quorum")
+        assert all(host.ledger.round < round_number for host in fleet.hosts)
+        stop_time = get_unix_time(observer)
+        restart_fleet(simulation, 900.0)
+
+        for latest_round in (round_number, round_number + 1):  # The second one records the measurement.
+            simulation.wait_for_round(latest_round, fleet.hosts)
+            times = fetch_times(fleet, observer, round_number)
+            assert times.slowest_phase == "accept" and times.time > stop_time + 900
+
+        parent, child = (fetch_times(fleet, observer, round_number + item) for item in (-1, 1))
+        assert times.duration_seconds == pytest.approx(times.time - parent.time, abs=1)
+        assert child.duration_seconds == pytest.approx(child.time - times.time, abs=1)
+
+
+def test_round_includes_an_outage_although_the_first_coordinator_after_it_is_replaced():
+    with run_fleet(3, 2, 2, training_time=5.0, round_period=0.0) as fleet:
+        simulation = fleet.simulation
+        simulation.run_for(1.0)
+        round_number = fleet.hosts[0].ledger.round + 1
+        restart_fleet(simulation, 900.0)
+        simulation.run_until(
+            lambda: all(host.peer.components.follower.open_time is not None for host in fleet.hosts),
+            60,
+            "the opening",
+        )
+        (lost,) = simulation.find_hosts_with_role("coordinator")
+        others = simulation.list_other_hosts([lost])
+        lost.kill()
+        simulation.wait_for_round(round_number, others)
+
+        parent, times = (fetch_times(fleet, others[0], round_number + item) for item in (-1, 0))
+
+        assert times.failed_sites == [lost.site]
+        assert times.duration_seconds == pytest.approx(times.time - parent.time, abs=1)
 
 
 def test_round_names_the_site_of_a_hub_whose_uplink_delays_the_dissemination():

@@ -12,6 +12,7 @@ from hubfleet.context import PeerContext
 from hubfleet.dissemination.records import RecordExchange
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
+from hubfleet.ledger.round_report import RoundReport
 from hubfleet.overlay.failure_detector import FailureDetector
 from hubfleet.overlay.links import Links
 from hubfleet.runtime.tasks import Signal, get_time
@@ -52,6 +53,11 @@ class Follower:
         """From the candidate to the commit of the latest followed round that changed the model or ran out of time."""
         self.accept_seconds: float | None = None
         """From the first heartbeat with a proposal to the latest commit, if this peer has followed that round."""
+        self.load_time = math.inf
+        """When the latest round was loaded from the store, or infinite if this process has received it.
+
+        A later commit_time is an estimate, which shows that a whole quorum has restarted in the open round.
+        """
         self.highest_ballot_number = 0
         self.heard_peer_count = 0
         """The size of the latest finished liveness check, or of the one in progress if that is larger."""
@@ -67,6 +73,7 @@ class Follower:
         self._round = context.ledger.round + 1
         self._failure_count = 0
         self._candidate_time = self._proposal_time = math.inf
+        """_proposal_time is -inf if the proposal precedes a restart of a whole quorum."""
         self._connected_time = self._pending_quorum_time = -math.inf
         self._liveness_check_end_time = -math.inf
         self._sequences: dict[object, int] = {}
@@ -265,8 +272,10 @@ class Follower:
         if heartbeat.has_quorum:
             self.quorum_time = self.heartbeat_time - self._get_overdue_promise_age(heartbeat)
             open_time = self.heartbeat_time - heartbeat.open_milliseconds / 1000
-            self.open_time = open_time if self.open_time is None else min(self.open_time, open_time)
             commit_time = self.heartbeat_time - heartbeat.commit_milliseconds / 1000
+            if heartbeat.proposal and self.open_time is None and commit_time > self.load_time:
+                self._proposal_time = -math.inf
+            self.open_time = open_time if self.open_time is None else min(self.open_time, open_time)
             self.commit_time = min(self.commit_time, commit_time)
         self._tree.forward_heartbeat(channel, heartbeat, is_routine)
         self.heartbeat_received.notify()
@@ -318,6 +327,10 @@ class Follower:
             self.open_time, self.commit_time = None, math.inf
         is_followed = context.ledger.round == self._round and self._proposal_time <= now
         self.accept_seconds = now - self._proposal_time if is_followed else None
+        if self.accept_seconds == math.inf:  # Only two clocks can measure the outage.
+            proposal_time = RoundReport.decode(context.ledger.record.body.report).time
+            self.accept_seconds = max(0.0, context.get_unix_time() - proposal_time) if proposal_time else None
+        self.load_time = math.inf if context.messenger.is_started else now
         self._round = context.ledger.round + 1
         self.heartbeat, self.highest_ballot_number, self._failure_count = None, 0, 0
         self._candidate_time = self._proposal_time = math.inf

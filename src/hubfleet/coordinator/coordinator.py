@@ -70,6 +70,7 @@ class Coordinator:
         )
         self.round.recorder.clock_offset = context.get_unix_time() - get_time()
         self.round.recorder.parent_accept_seconds = follower.accept_seconds
+        self.round.recorder.parent_known_time = min(get_time(), follower.load_time)
 
     def _extend_hubs(self, hubs: list[int], candidates: int) -> list[int]:
         """The election's own entries come first, since other peers may be unreachable or slow."""

@@ -27,11 +27,13 @@ class RoundRecorder:
         self.clock_offset = 0.0
         """The Unix time minus the monotonic time."""
         self.parent_accept_seconds: float | None = None
+        self.parent_known_time = now
+        """A time at which the parent had certainly committed."""
         self.last_peers: dict[RoundPhase, Iterable[int]] = {}
         """See RoundReport.last_sites."""
         self.export_times: dict[int, float] = {}
         """When each hub was last seen with a chunk that no other site had."""
-        self._timing, self._start_time = timing, now
+        self._timing = timing
         self._transitions: list[tuple[RoundPhase, float]] = [("prepare", -math.inf)]
         self._submissions: dict[bytes, tuple[float, SiteMetrics]] = {}
         """The first acceptance of each batch and its metrics, by manifest id."""
@@ -58,7 +60,7 @@ class RoundRecorder:
         close_time = next((time for phase, time in self._transitions if phase == "reduce"), now)
         open_time = max(commit_time, min(self._timing.open_time, close_time))
         phase_seconds = defaultdict[RoundPhase, float](float, {"period": open_time - commit_time})
-        if parent.time and commit_time > self._start_time:
+        if parent.time and commit_time > self.parent_known_time:
             # A whole quorum has restarted since the parent's commit, so only two clocks can measure the outage.
             phase_seconds["failover"] = max(0.0, commit_time + self.clock_offset - parent.time)
         end_times = [time for _, time in self._transitions[1:]] + [now]
