@@ -21,6 +21,9 @@ from promise_check.workload import create_initial_weights
 MAX_COUNT_MEDIANS = 100
 SPREAD_EXPONENT = 8
 QUARTILE_TOLERANCE = 1e-3  # Relative. The manual does not say how the quartile is interpolated.
+MAX_EXACT_QUARTILE_COUNT = 131_071  # The quartile of more values is that of a sample.
+MIN_QUARTILE_SAMPLE_COUNT = 43_000
+QUARTILE_STANDARD_ERRORS = 4
 CLIP_THRESHOLDS = {"parameters": (15, 4), "statistics": (150, 40)}  # In medians, and in peaks.
 NORM_TOLERANCE = 1e-5  # Relative. A peer may sum the squares in float32.
 MEMORY_ROUNDING = 1.003  # A norm from an earlier round is rounded up by at most this factor.
@@ -110,11 +113,17 @@ class Floor:
     """The smallest `clip_factor` for one kind of tensor, which follows from its `values` in round 0."""
 
     def __init__(self, values: np.ndarray, model_value_count: int) -> None:
-        self.quartile = float(np.quantile(np.abs(values), 0.75))
+        rank_error = 0.0
+        if values.size > MAX_EXACT_QUARTILE_COUNT:
+            # The rank of a sample's quartile has this variance for any distribution, without replacement.
+            variance = 0.75 * 0.25 * (1 / MIN_QUARTILE_SAMPLE_COUNT - 1 / values.size)
+            rank_error = QUARTILE_STANDARD_ERRORS * math.sqrt(variance)
+        low, high = map(float, np.quantile(np.abs(values), [0.75 - rank_error, 0.75 + rank_error]))
+        self.quartile = Interval(low * (1 - QUARTILE_TOLERANCE), high * (1 + QUARTILE_TOLERANCE))
         self.value_count, self.model_value_count = values.size, model_value_count
 
-    def compute_factor(self, rms: float, tolerance: float) -> float:
-        quartile, norm = tolerance * self.quartile, rms * math.sqrt(self.value_count)
+    def compute_factor(self, rms: float, quartile: float) -> float:
+        norm = rms * math.sqrt(self.value_count)
         model_norm = quartile * math.sqrt(self.model_value_count)
         return min(0.5, 2 * quartile / norm * min(1, model_norm / norm) ** 2)
 
@@ -215,7 +224,7 @@ def _list_clip_factors(
         for kind, value in rms.items():
             limit = limits[kind]
             if value > tolerance * growth * limit.threshold[index]:
-                floor_factor = limit.floor.compute_factor(value, 1 + sign * QUARTILE_TOLERANCE)
+                floor_factor = limit.floor.compute_factor(value, limit.floor.quartile[index])
                 factors.append(max(tolerance * limit.target[index] / value, floor_factor))
         results.append(min(factors))
     return results

@@ -6,7 +6,11 @@ import numpy as np
 import pytest
 
 from hubfleet.aggregation.limits import _compute_median_ratio
-from promise_check.limits import Interval, _bound_median_ratio
+from hubfleet.model.files import encode_weights
+from hubfleet.model.header import extract_header
+from hubfleet.model.layout import Layout
+from promise_check.limits import Floor, Interval, _bound_median_ratio
+from promise_check.workload import create_initial_weights
 from simulator.checkers.update_limits import _compute_widening
 
 
@@ -30,3 +34,16 @@ def test_bounds_contain_the_ratio_of_the_peers(ratio):
         low, high = _bound_median_ratio(ratio, intervals)
         assert low <= actual <= high * (1 + 1e-12)
         assert ratio != 100 or actual <= 100 * _compute_widening(values) * (1 + 1e-12)
+
+
+@pytest.mark.parametrize(
+    ("value_count", "max_ratio"),
+    [(25_000, 1.0021), (131_070, 1.0021), (131_080, 1.04), (300_000, 1.04), (1_200_000, 1.04)],
+)
+def test_quartile_bounds_contain_the_estimate_of_the_peers_and_are_wide_only_for_a_sample(
+    value_count, max_ratio
+):
+    weights = create_initial_weights(value_count)
+    model = encode_weights(weights)
+    low, high = Floor(np.concatenate([item.ravel() for item in weights.values()]), value_count).quartile
+    assert low <= Layout(extract_header(model)).measure_magnitudes(model)[0] <= high < max_ratio * low
