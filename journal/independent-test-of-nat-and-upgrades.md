@@ -17,8 +17,22 @@ Each was shown on unchanged programs, and passes without its trigger. No update 
 | With that deadline, a box whose check takes 12 s never showed its staged release (3 of 3) | Each survey discarded the previous result | An unfinished check reports the previous result, which `upgrade` does not count | |
 | `rounds` gave 2.0 s for a round that took 27 s, and 1.6 s for the 5 s of an upgrade | After a restart of a quorum, the round began with the new processes | The outage is a `failover` phase, by the two coordinators' clocks | `site_figures` |
 
-The last fix compares clocks only when no peer of the quorum has a measurement. From the code, an outage is still missing if it begins after the votes for a round,
-whose record is then fixed, or if the first coordinator after it is replaced too.
+The last fix compares clocks only when no peer of the quorum has a measurement.
+
+## Later fixes
+
+Each was reproduced in the simulator, and not on real processes.
+
+**A change could strand the fleet.** A site behind NAT was declared dialable, and then the last really dialable one outbound-only. Both committed, and after a restart
+no site reached another, so no command could correct the roster. Removing that site is the same case. Now a change that takes a dialable member from a fleet with outbound-only
+sites needs evidence for one member that stays dialable at its address: a fresh handshake from the peer that runs the command, or that peer's own dial-back status.
+A field in `PreparationState` was the alternative, but it changes the wire format and the messages of every fleet. Two cases are not checked: a new address, which need not
+work before the box has moved, and a roster that declares no outbound-only site.
+
+**`rounds` missed two kinds of outage,** of 900 s in the tests. If it began after a round's votes, the record was already fixed, and `accept` counted from the repeated proposal.
+If the first coordinator after it was replaced, the second took the first's estimate of the parent's commit for a measurement. One test detects both: a peer has loaded
+the parent from its store before the time at which the quorum says that it committed. Only then are two clocks compared, since a box's clock can be hours off.
+A coordinator that had to download the parent after the restart cannot make that test.
 
 ## Passes
 
@@ -35,15 +49,18 @@ One run each, unless stated.
 
 ## Failures that were not bugs of these features
 
-- `limits` with 300,000 values: the peers estimate the floor's quartile from a sample, which was 0.14% off. The check allows 0.1%, and its own scenarios are smaller.
-- `slow_upload_outages` with 1.2M compact values: the site at 1 Mbit/s lagged by 68 s, where one model takes 38 s. With the usual size, compact uploads are too fast for the scenario's trigger.
+- `limits` with 300,000 values: the peers estimate the floor's quartile from a sample, which was 0.14% off, and the check allowed 0.1%. The compact precision plays no part.
+  The manual now states the sample. Above 131,071 values the check allows four standard errors of the sample quartile's rank, which is under 2% of the value for its
+  normally distributed weights. Smaller models keep 0.1%.
+- `slow_upload_outages` with 1.2M compact values: the site at 1 Mbit/s lagged by 67.9 s. That is outside P4's assumption, and needs no known issue. The model has 4.8 MB,
+  which take 38 s, and with rounds shorter than a download (3 s here) P4 needs at most 20 s. The site's status showed a new model every 30 to 38 s. Round 98 committed at 234 s,
+  just after the download of round 97 had begun. That one ended at 264 s and the next at 302 s: the two downloads that the manual predicts. The records arrived within 5 s.
+  With the usual size, compact uploads are too fast for the scenario's trigger.
 - An upgrade restarts every peer, so it closes the clients' connections, and an exact fleet can lose one round's momentum. The new scenarios now record it as a restart.
 - The last result of a removed box's trainer is refused and never acknowledged, which the check `trainers` cannot tell.
 - `recover` right after a partition needed 35 s with NAT and 29 s without, and one scenario waits for 30 s.
 
 ## What an operator can still get wrong
 
-- If a site behind NAT is declared dialable, and the last really dialable one outbound-only, both commands commit with a warning. After a restart no site reaches another,
-  and no command can correct the roster until the network matches it.
 - The check of a release finds the trainer, but does not run it.
 - `ARRIVAL` is negative for a batch that arrives before the round opens. The manual did not say so.
