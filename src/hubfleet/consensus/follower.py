@@ -54,10 +54,7 @@ class Follower:
         self.accept_seconds: float | None = None
         """From the first heartbeat with a proposal to the latest commit, if this peer has followed that round."""
         self.load_time = math.inf
-        """When the latest round was loaded from the store, or infinite if this process has received it.
-
-        A later commit_time is an estimate, which shows that a whole quorum has restarted in the open round.
-        """
+        """When the latest round was loaded from the store, or infinite if this process has received it."""
         self.highest_ballot_number = 0
         self.heard_peer_count = 0
         """The size of the latest finished liveness check, or of the one in progress if that is larger."""
@@ -73,7 +70,6 @@ class Follower:
         self._round = context.ledger.round + 1
         self._failure_count = 0
         self._candidate_time = self._proposal_time = math.inf
-        """_proposal_time is -inf if the proposal precedes a restart of a whole quorum."""
         self._connected_time = self._pending_quorum_time = -math.inf
         self._liveness_check_end_time = -math.inf
         self._sequences: dict[object, int] = {}
@@ -274,7 +270,7 @@ class Follower:
             open_time = self.heartbeat_time - heartbeat.open_milliseconds / 1000
             commit_time = self.heartbeat_time - heartbeat.commit_milliseconds / 1000
             if heartbeat.proposal and self.open_time is None and commit_time > self.load_time:
-                self._proposal_time = -math.inf
+                self._proposal_time = -math.inf  # commit_time is an estimate: a whole quorum has restarted.
             self.open_time = open_time if self.open_time is None else min(self.open_time, open_time)
             self.commit_time = min(self.commit_time, commit_time)
         self._tree.forward_heartbeat(channel, heartbeat, is_routine)

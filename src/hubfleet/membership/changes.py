@@ -19,7 +19,6 @@ from hubfleet.consensus.messages import Heartbeat
 from hubfleet.consensus.paxos import Ballot
 from hubfleet.dissemination.model_buffer import ModelBuffer
 from hubfleet.errors import UnavailableError
-from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.change import Change, SignedChange
 from hubfleet.ledger.errors import ChangeRefusedError, InvalidSignatureError
 from hubfleet.ledger.record import ModelManifest
@@ -243,8 +242,7 @@ class Changes:
                 await self._check_round_trips(attempt.signed, roster)
             if attempt.replacement and attempt.replacement.size > self._components.layout.model_size:
                 await self._check_disk_space(attempt.signed, attempt.replacement, roster)
-            if roster.outbound_only_sites and len(roster.by_site) > 1:
-                await self._check_dialable_members(roster)
+            await self._check_dialable_members(roster)
             attempt.has_checked_members = True  # heartbeat may be several rounds old by now.
         if len(attempt.staged_rounds) >= MAX_STAGING_COUNT and heartbeat.round > attempt.offered_round:
             if attempt.offered_round <= self._context.ledger.round:
@@ -303,7 +301,7 @@ class Changes:
         context, old_roster = self._context, self._context.roster
         old_ids = {item for peer_ids in old_roster.dialable_sites.values() for item in peer_ids}
         kept_ids = old_ids & {item for peer_ids in roster.dialable_sites.values() for item in peer_ids}
-        if kept_ids == old_ids:
+        if kept_ids == old_ids or not roster.outbound_only_sites or len(roster.by_site) == 1:
             return
         kept_ids = {item for item in kept_ids if roster.by_id[item].address == old_roster.by_id[item].address}
         dial_back_status = self._components.elevator.dial_back.status
@@ -311,8 +309,7 @@ class Changes:
 
         async def verify_member(peer_id: int) -> None:
             nonlocal is_verified
-            is_live = has_bit(context.ledger.record.live_peers, peer_id)
-            if is_live and not (is_verified or context.is_in_site(peer_id)):
+            if not (is_verified or context.is_in_site(peer_id)):
                 async with asyncio.timeout(context.settings.request_timeout):
                     await context.messenger.probe_handshake(peer_id)
                 is_verified = True
