@@ -4,10 +4,14 @@ import hashlib
 import json
 import shutil
 from contextlib import closing
+from unittest import mock
 
 import numpy as np
 import pytest
+from typer.testing import CliRunner
 
+from hubfleet.api.admin_client import AdminClient
+from hubfleet.cli.main import create_application
 from hubfleet.errors import InvalidUpdateError, UnavailableError
 from hubfleet.ledger.roster import Settings
 from hubfleet.model.files import decode_file, encode_weights
@@ -23,6 +27,31 @@ from tests.cluster.admin_commands import (
 from tests.cluster.operated_fleet import OperatedFleet
 from tests.cluster.test_controls import assert_refused, commit
 from tests.cluster.workload import create_tensors, wait_until
+
+
+def test_command_returns_once_its_peer_has_a_quorum_in_the_new_format(create_workload, tmp_path):
+    workload = create_workload()
+    fleet = workload.fleet
+    workload.run_rounds(1)
+    directory, path = fleet.get_peer_directory(fleet.names[0]), tmp_path / "new.safetensors"
+    path.write_bytes(encode_weights({"weight": np.ones(3, np.float32)}))
+    get_ledger, results = AdminClient.get_ledger, []
+
+    def recover_once_after_the_commit(client):
+        results.append(get_ledger(client).roster.replacement_rounds)
+        if results[-1] and not any(results[:-1]):
+            raise UnavailableError("the peer is recovering")
+        return get_ledger(client)
+
+    arguments = ["model", "set", "--file", path, "--peer-directory", directory]
+    with mock.patch.object(AdminClient, "get_ledger", recover_once_after_the_commit):
+        result = CliRunner().invoke(
+            create_application(),
+            [*map(str, arguments), "--admin-directory", str(directory.parents[1] / "admin")],
+        )
+
+    assert result.exit_code == 0, result.output
+    assert sum(map(bool, results)) >= 2
 
 
 def test_invalid_commands_change_nothing(create_workload, tmp_path):

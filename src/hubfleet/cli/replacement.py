@@ -1,17 +1,19 @@
 """The model set command."""
 
 import hashlib
+import time
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
-from hubfleet.cli.changes import ChangeCommand
+from hubfleet.api.admin_client import AdminClient
+from hubfleet.cli.changes import POLL_SECONDS, ChangeCommand
 from hubfleet.cli.common import print_json, print_warning
 from hubfleet.cli.init import StatisticsOption, print_kinds, read_model_file
 from hubfleet.cli.option_groups import expand_option_groups
 from hubfleet.cli.roster_warnings import iterate_warnings
-from hubfleet.errors import ConfigurationError
+from hubfleet.errors import ConfigurationError, UnavailableError
 from hubfleet.ledger.replacement import ModelFormat, Replacement
 from hubfleet.model.files import decode_file, validate_model
 from hubfleet.model.header import extract_header, is_float_dtype
@@ -43,8 +45,9 @@ def set_model(
     layout, sha256 = model_format.create_layout(), hashlib.sha256(model).digest()
     replacement = Replacement(sha256, len(model), model_format, source_round)
     round_number = command.commit_change(model=model, replacement=replacement)
-    for warning in iterate_warnings(ledger.roster, layout):
-        if model_format != current:
+    if model_format != current:
+        _wait_for_restart(client, command.timeout)
+        for warning in iterate_warnings(ledger.roster, layout):
             print_warning(warning)
     if command.as_json:
         print_json({"round": round_number, "model_hash": sha256.hex(), "source_round": source_round})
@@ -56,6 +59,20 @@ def set_model(
         print_kinds(layout.kinds)
     if ledger.roster.pins:
         print("Pinned boxes keep their round until `hubfleet model pin` or `hubfleet model unpin`.")
+
+
+def _wait_for_restart(client: AdminClient, timeout: float) -> None:
+    """Every peer restarts for a new format, and the next command would fail until a quorum has."""
+    deadline = time.monotonic() + timeout
+    while True:
+        try:
+            client.get_ledger()
+            return
+        except UnavailableError as error:
+            if time.monotonic() > deadline:
+                print_warning(f"the model is committed, but after {timeout:g} s {error}")
+                return
+            time.sleep(POLL_SECONDS)
 
 
 def _resolve_format(model: bytes, patterns: list[str], current: ModelFormat) -> ModelFormat:
