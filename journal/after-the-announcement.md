@@ -47,10 +47,22 @@ three alternating runs each, all of which passed the checker. Changes 1 and 2 we
 | Storing the delta, mean s | 0.10, 0.03, 0.15 | 0.24, 0.21, 0.54 |
 | Round, s | 11.9, 11.3, 11.6 | 12.1, 11.3, 10.5 |
 
+The least interval of change 3 by itself (`0e300ea2` against `dea01024`), measured in the same way:
+
+| measure | a write in every round | with the interval |
+| --- | --- | --- |
+| 90% are acknowledged, s | 5.0, 4.8, 4.6 | 4.3, 4.6, 4.0 |
+| Storing the delta, mean s | 1.32, 0.86, 0.03 | 0.02, 0.93, 0.27 |
+| Round, s | 11.8, 10.9, 10.7 | 10.7, 11.3, 11.0 |
+| Slowest round, s | 17.1, 14.9, 12.7 | 15.4, 14.1, 11.4 |
+
+**No gain of the whole round is shown at this size:** the ranges overlap. Before any change, storing took at most 0.15 s and the slowest rounds 12.5 to 14.0 s, so with 64 peers on one disk
+the deferred writes still delay some fsyncs of the delta. A collection of 9 s leaves little idle time, where table 1 has 20 s and 32 peers per disk.
+
 ## What failed or was left
 | idea | result |
 | --- | --- |
-| Deferring the stable path, but writing it in every round | The disk took back what the CPU had gained (above). Probably the writes had been slow enough to skip rounds, and no longer were. Hence the least interval |
+| Deferring the stable path, but writing it in every round | The disk took back what the CPU had gained (above). Probably the writes had been slow enough to skip rounds, and no longer were. Hence the least interval, which removes only part of that |
 | Four requests per source in place of two | 1.30 to 1.39 s against 1.40 to 1.46, and the last peer no sooner (simulated, 80 ms) |
 | Dialling the upstream peer's request connection with its link | No change (simulated, 20 ms). The hubs already dial each other during the collection |
 | Preparing a copy of the parent while idle | Not built: it holds a third model for most of the round, and change 1 needs no copy |
