@@ -1,4 +1,4 @@
-"""Update latency with timed training, on a simulated fleet with true link rates. See docs/benchmarks.md."""
+"""Update latency with timed training, on a simulated fleet with true link rates. See benchmarks/README.md."""
 
 import json
 from collections import defaultdict

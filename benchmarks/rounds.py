@@ -3,7 +3,7 @@
     python -m benchmarks.rounds --peers 100 --sites 10 --parameters 1000000 --rounds 10 --seed 1
 
 A round ends when the last peer holds it. Warm-up rounds are verified, but not timed. Progress goes to
-stderr, and the last line on stdout is the result as JSON. docs/benchmarks.md describes its fields.
+stderr, and the last line on stdout is the result as JSON. benchmarks/README.md describes its fields.
 """
 
 import argparse

@@ -4,7 +4,7 @@
 
 Every second peer runs from start to end, so that a leak accumulates in it. The others restart in turn.
 Progress goes to stderr, and the last line on stdout is the result as JSON. The exit status is 1 if a round
-is wrong or a measure grows. docs/soak.md describes the measures.
+is wrong or a measure grows. journal/soak.md describes the measures.
 """
 
 import argparse

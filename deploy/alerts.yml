@@ -1,5 +1,5 @@
 # Prometheus alert rules for hubfleet. Give each fleet its own job, with a name that starts with "hubfleet".
-# docs/monitoring.md says what to do about each alert. The times assume rounds of at most 10 minutes.
+# docs/runbooks.md says what to do about each alert. The times assume rounds of at most 10 minutes.
 groups:
   - name: hubfleet-promises
     rules:

@@ -19,7 +19,7 @@ Failures are discarded while no quorum is heard, so a heal starts no repair eith
 | --- | --- |
 | A fixed 6 hours | A fleet with rounds of seconds, as in every test, would never show a replacement. |
 | A number of committed rounds | Back-to-back rounds of 50 ms use it up during a reboot. |
-| **45 times round period + collect timeout, at most 6 hours** | Chosen. The assumed site outage of docs/scale.md has a median of 10 minutes. |
+| **45 times round period + collect timeout, at most 6 hours** | Chosen. The assumed site outage of the scale benchmark has a median of 10 minutes. |
 
 A round with fewer than 3 reachable copies gets substitutes up to 3, not 5, since the absent holders usually return. With a share p of the boxes off at random,
 that is about 10 p^3 of the rounds (computed): 1 in 100,000 for p = 1%, and 16% for p = 30%.
@@ -59,3 +59,25 @@ The limit is 12 entries and not 15, because rounds are hashed to entries: at 15,
 A round whose entry was a removed peer is now hashed again. Passing it to the next peer on the ring made the load uneven after removals. The price is that a removal moves up to
 twice the removed peer's share. A search asks the holders under earlier rosters and versions next, so a copy can be read before it has moved. The table for 4,000 peers takes 0.06 s to build, and 0.4 s at worst among the
 fleets tried.
+
+## The repair rules in detail
+
+Each holder that hears a quorum checks on the other holders every half round period, or every 4 heartbeats if that is longer.
+A round that more than 5 peers have declined, as in a lagging site, is checked only every 60 heartbeats while its 5 confirmed holders stay live.
+
+| finding | repair |
+| --- | --- |
+| Fewer than 3 copies of a round can be reached | Substitutes fetch it at once, up to 3 copies, the rarest round first |
+| A running holder lacks its copy, or a holder is removed | The holder or its successor fetches it |
+| A holder cannot be reached | Substitutes take its new rounds. They take the old ones after 45 times `round-period` + `collect-timeout`, and at most 6 hours, which is the default. |
+| A holder's disk fails a read or a write | None of its copies counts until it has verified it again, from the device. Substitutes take those that it can neither read nor replace, and it reads a damaged file again at least every 30 heartbeats. A disk that hangs for 30 s counts as unreachable. |
+| A holder's disk is full, or it has not held the latest round for 4 commits | Substitutes take the rounds that it lacks |
+
+A peer fetches one round at a time, and hashes one at a time. Except for a new round or one with fewer than 3 copies, it then pauses for
+twice as long as the hash took, or as the stated link rates need for the model. A site's fetches pass through one of its peers, wait for the download of a new round, and back off when their chunks meet other traffic. Each holder
+verifies its copies in turn: one for each of the checks above, or as many as cover its archive in 7 days.
+
+All other peers delete a round once its holders have confirmed it. A round that stays unconfirmed for 16 rounds is counted in
+the metric `hubfleet_unarchived_rounds`. Every peer that has it then keeps it and offers it to the holders, while later rounds
+are deleted as usual. If the count does not fall, no running peer has an intact copy:
+[restore the round](../docs/runbooks.md#a-round-is-missing), or prune it. With 4,096 such rounds, deletion stops.

@@ -16,7 +16,7 @@ No GPU was available. Before the first run of a PyTorch task with these seeds, t
 one stage of the ResNet, a transformer of width 64, and 48 rounds.
 
 ## Results
-The main figures are in [Learning quality](../docs/learning.md#compact-against-exact). The peers ran 14beb423 for the built-in task, and bb004df9 for the others.
+The main figures are in [Learning quality](../docs/performance.md#learning-quality). The peers ran 14beb423 for the built-in task, and bb004df9 for the others.
 
 | runs | seeds | `exact` | difference, points | difference of the loss | gain of `exact` in its last 10 rounds |
 | --- | --- | --- | --- | --- | --- |

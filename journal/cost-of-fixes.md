@@ -2,7 +2,7 @@
 
 Every peer now stores erasure-code symbols, and rounds list their settled keys. To find what these and the other fixes cost, `d82807d` (0.3.0) and `6545c10` ran
 alternately on a 32-core VM, 3 times each, each with its own virtual environment and benchmark code. Each benchmark had a fresh VM. The tables list every run, in order.
-All 12 runs verified their weights and included every update. [The manual](../docs/benchmarks.md) has the commands.
+All 12 runs verified their weights and included every update. [The manual](../benchmarks/README.md) has the commands.
 
 ## 500 peers, 1M floats, on disk
 

@@ -63,3 +63,27 @@ Detours are rare, so both ends simply sign the request, the reply and the digest
 - The API delays before it refuses. A client that polls in a loop has one request in flight, and so never sees a 429.
 - A connection that never sent a frame had no channel, so neither a removal nor the idle timeout closed it. The network now
   reports it when it is accepted.
+
+## Cost
+
+`python -m benchmarks.credentials --peers 60`, real processes on a shared 32-core AMD EPYC VM.
+
+| operation | measured |
+| --- | --- |
+| Verifying an update's certificate and signature | 0.3 ms of CPU, or 70 ms per round on each hub of 4,000 peers |
+| An update's signature and certificate | 0.5 KB, not stored in the record |
+| Renewing 60 members that train in 1 s rounds, with the commit | 4.7 to 6.5 s (3 runs); 15 to 40 s in 3 runs on a more heavily loaded machine |
+
+## Which certificates a peer accepts
+
+A certificate names a peer id and a *key generation*, which is its issue time in milliseconds. The roster names the lowest
+generation that it accepts of each member. A certificate from `members add`, `members replace` or `recover` is *provisional*: it
+is issued before its change commits, so another command may issue the same id. A renewed one is not provisional.
+
+| certificate of this fleet | result |
+| --- | --- |
+| Enrolled id, provisional, and not exactly the roster's generation | Locked out. Unless it is the superseded certificate of the member's enrolment, it is first asked like a newer id, since another branch may have enrolled it. A directory from an earlier release has no such mark, and locks itself out if the roster has another name for its id. |
+| Any other with an enrolled id, and at least the roster's generation | Accepted. So a peer that was off during a renewal accepts the new certificates. |
+| Enrolled id with a lower generation, or a removed id | The connection is closed. Its holder logs `locked out by peer N` with the cause, and is sent the signed change that removed it. |
+| An id that is newer than this peer's roster | Served nothing. This peer asks it for the signed roster changes that it has missed. If those of another branch enrol it, the two report the fork. |
+| Any | The two exchange their latest signed recovery, which can [suspend](../docs/runbooks.md#a-peer-is-suspended) either. Only the admin's signature counts. A suspended peer also asks a removed one for a history that enrols both. |

@@ -68,3 +68,19 @@ module has a constant buffer, for which the kind has no effect.
 
 No record covers the kinds, so each link carries their digest. A peer with a stored list ignores a neighbour without one, since [only an old command](statistics-dropped-by-an-old-command.md) drops
 it. Otherwise the neighbours of a wrong box would be named too.
+
+## The rules without a declaration
+
+Without a declaration, the first rule that applies decides.
+
+| floating-point tensor | kind |
+| --- | --- |
+| Its name's last part has `running_` or `moving_`, ends in `_mask`, or is `mask`, `mean`, `var`, `variance`, `min_val` or `max_val` | statistic |
+| That part is `w`, or has the word `weight`, `bias`, `kernel`, `gamma`, `beta`, `scale` or `embedding` | parameter |
+| In the order of the names, it is the mean or the variance of a PyTorch BatchNorm: weight, bias, mean, variance, integer counter | statistic |
+| It could be a variance: a vector without negative values that is not all zeros, such a tensor of any shape after its mean, or a vector of zeros after another | statistic |
+| It precedes such a variance with the same shape, or equals either of them | statistic |
+| Anything else | parameter |
+
+The first two rules skip a numbered list, such as `weight_0`, `weight_1` and so on. There a LayerNorm's scale looks like a variance, so pass `names` to `FlowerTrainer`. In a fleet from release 0.2.4 or earlier, masks are parameters,
+and any unnamed vector that follows one of its shape is a statistic.

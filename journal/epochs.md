@@ -12,7 +12,7 @@ The first wants a peer to obey more, and the second less, on the same evidence. 
 
 ## The decision
 Make obeying cheap, and then always obey. A peer below the highest recovery that it has verified is suspended: it keeps its data and answers the survey, so one more command reverses the effect.
-The order only stops peers; which rounds continue is always the choice of a command. The rules are in [the manual](../docs/recovery.md#suspended-peers).
+The order only stops peers; which rounds continue is always the choice of a command. The rules are in [the manual](../docs/runbooks.md#a-peer-is-suspended).
 
 The cost: a mistaken recovery now also stops a fleet that used to ignore it. The admin directory's record of the newest roster refuses the usual form of that mistake. Suspended peers also keep dialling, which halted
 ones did not, so a lost majority that runs costs the members handshakes until it is switched off.

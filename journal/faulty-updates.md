@@ -146,3 +146,49 @@ Seed 920005935 reported an unclipped update of 1,000 times the usual norm. Its r
 larger half, which with two boxes is the faulty one's own. The lower median clips it, but then `test_one_small_norm_does_not_clip_the_rest_of_the_large_half` fails: an honest fleet whose norms are
 proportional to its counts, and in which one large box has converged, sends the same numbers. The guarantees already name this case as an assumption, so the simulator's checker was wrong to demand more.
 It now accepts exactly that case, up to the documented threshold.
+
+## The rules in detail
+
+The round compares each update with the *median*: that of the latest non-zero
+value of each enrolled peer, from this round or an earlier one. An ordinary update gets plain federated averaging.
+
+| update | effect in the [formula](../docs/reference.md#submitting-an-update) |
+| --- | --- |
+| Its `sample_count` is above 100 medians. | `capped_sample_count` is 100 medians, or the sum of the round's uncapped counts if that is less. It also limits the counts of the update's metrics. |
+| An L2 norm is above both thresholds of the next table. | `clip_factor` scales the whole delta until that norm is the largest of the median, the peak and the floor. |
+| A norm cannot come from training. | It is rejected, with a reason such as `outlier: norm 3e+38 of the parameters exceeds the limit of 1e+15`. |
+
+The *peak* is the largest norm that a majority of the enrolled peers has had at one time, usually in the first rounds. It at most doubles in a round in which a majority
+exceeds it, grows in proportion if fewer do, and is at least the median of each peer's first norm. So a site that meets a new class in a converged fleet may take steps as large as the fleet's first ones.
+
+The *floor* lets a fleet that starts from a converged model learn a new class too. It is twice the upper quartile of the absolute values in the model at which the limits
+began, usually round 0 (above 131,071 values, of an evenly spaced sample of at least 43,000), and at most half of the update's norm. For an update whose root mean square exceeds that quartile, it falls with the square of their ratio.
+
+| norm of | clipped above | rejected above this root mean square | the same, until a majority has sent a non-zero norm |
+| --- | --- | --- | --- |
+| parameters | 15 medians and 4 peaks | 1e12 | 1e4 |
+| [statistics](../docs/training.md#statistics) | 150 medians and 40 peaks | 1e24 | 1e12 |
+| integer and bool tensors | 750 medians and 200 peaks | never | 2^53 |
+
+- In an uneven fleet of over 10 peers, the 15 medians of a norm and the 100 of a count widen to the eighth power of the median ratio between a value and the median,
+  taken over the values within those multiples. They grow by at most a tenth of the number of peers, and to at most 225 and 10,000. The other kinds of norm follow in proportion.
+  A capped count is still 100 medians.
+- More samples mean more steps, so both thresholds grow by the square root of an uncapped count over the lower median count, or by a tenth of that ratio if that is more.
+  They grow beyond the square root only as far as the same rule gives for the upper median count and the median norm of the peers with at least that count.
+- A record remembers norms rounded up by at most 0.3%, so a limit can be that much higher.
+- In a task such as least squares, a minority's damage enlarges every norm. So while peers that have grown twice as much as the others have over a third of the sample-weighted norms,
+  for two rounds or more, the peak does not rise, and the threshold for parameters is at most the larger of 15 peaks and 2 medians. That ends when the median passes 15 peaks.
+- A minority of the peers that train cannot directly move a median, the peak or the floor. A new learning rate passes as soon as most of them have sent an update with it.
+- The clipped updates of one site share the smallest of their factors if their norms are similar.
+- `hubfleet status` is `degraded`, and names each capped or clipped peer, until that peer's next ordinary update. `hubfleet rounds` and `hubfleet updates` show the effect.
+- `--no-update-limits`, an option of `init`, `cluster up` and `members update`, turns the adaptive limits off. `members update --update-limits` turns it on again, with
+  no memory of earlier medians and peaks, and a floor from the model of that round.
+
+Sizes alone cannot tell these cases apart, so they remain, up to the fixed bound:
+
+- An update that is wrong but below the thresholds is included in full.
+- Nearly half of the peers, growing by a few percent per round, can enlarge the others' updates through their damage, and the median with them.
+- In a fleet of 4, one of two boxes with far larger counts can send an oversized update, as if norms grew with the counts.
+- Until other peers have sent an update, the first ones have nothing to be compared with.
+- A box with wrong labels looks like one with a new class. If the other boxes train at a rate so low that their steps stay far below the floor, the fleet learns those labels within
+  about 100 rounds. `status` names the box from the first of them.

@@ -109,7 +109,7 @@ reachable ones did. They are now left out once a fast peer is known to be reacha
 
 ## The hub count
 It was sqrt(peers / 10) whatever the links, and "slow site" had two definitions: below half of the h-th best site for hubs, and below
-half of the median uplink for sources. [The architecture](../docs/architecture.md#hub-election) has the one rule that replaces them. The reference
+half of the median uplink for sources. [The architecture](../docs/internals.md#overlay-and-hub-election) has the one rule that replaces them. The reference
 fleets keep 4, 10 and 20 hubs.
 
 - A minimum of 2 was tried first. One fast site among five slow ones then got 6 hubs, no site counted as slow, and a catch-up took 36 s, not under 32 s.
@@ -143,3 +143,47 @@ A hub's own counter travels with its cache entry, and the entry expires when the
 quickly would use most of the idle traffic budget, so it is slow (every 10 heartbeats). Fast evidence comes from the
 roll call: the coordinator drops elected hubs that the last record does not list as present, and replaces any that
 miss its own roll call.
+
+## The election in detail
+
+Each round has its own run of Elevator. A peer's *cache* lists the hubs and four backups, and starts with the peer itself. For three cycles,
+each gateway counts how many of its neighbouring sites list a peer of each site, and keeps the most frequent entries. All neighbours in one
+site count once. A seed from the ledger breaks ties, and a site of over six offers a peer that relays nothing in that round. Each entry carries the highest frequency that any gateway has counted, so all connected
+peers end with the same cache, also after a partition. The gateways of 300 sites agree within 8 cycles, and the other peers take the result from them.
+
+Before the frequency, these filters apply in order. Each one relaxes when too few peers pass it.
+
+1. The peer can lead, and has not withdrawn because of a slow link.
+2. It is a gateway that other sites can connect to. An inbound link shows that, or a neighbour that dials its address every 30 heartbeats.
+3. Its site has no other hub.
+4. Its site is fast enough for a hub.
+5. It was no hub in the last round.
+6. Its event loop has not stalled for half a heartbeat while it coordinated one of the last 100 rounds.
+7. Its site had no hub in the last round.
+
+An entry expires once its peer's counter has not increased for 60 heartbeats; the coordinator replaces a silent hub much sooner. If no
+coordinator appears within the request timeout, a new attempt starts from empty caches, and from the fourth attempt on without filters 4 to 7.
+Until a peer that has just started hears a coordinator, it takes fast sites from the roster in place of the slow ones in its cache.
+
+With `S` sites and `h` hubs, a hub receives `(S - 1) / h` models and returns as many. That should take at most half as long as one model on the
+slowest stated uplink. The default `h` is the count nearest to the square root of a tenth of the peers (at least 2) for which the `h` fastest
+sites achieve that, by the slower direction of their links. If none does, it is the count up to 64 that comes closest. A site is *fast enough
+for a hub* if it achieves that too, or has half the rate of the `h`-th fastest site. Slower sites also serve chunks to other sites only as a last resort.
+
+| fleet | hubs | fast enough |
+| --- | --- | --- |
+| 4,000 peers: 61 sites at 500 Mbit/s, 91 at 100, and 148 with uplinks of 10 or 15 | 20 | 500 Mbit/s |
+| 70 sites at 100 Mbit/s, and 131 at 10 | 40 | 100 Mbit/s |
+| 8 sites at 10 Mbit/s | 8 | all |
+| 1,000 peers without stated rates | 10 | all |
+
+### Differences from Elevator and HEAL as published
+
+| published | here |
+| --- | --- |
+| Hubs stay until they fail | A new election each round, with a seed from the ledger; last round's hubs are ineligible |
+| The most frequent peers win | So they do among those that pass the [filters](../docs/internals.md#overlay-and-hub-election), with one voice per site |
+| Each peer uses its own count in every cycle | Gateways count for three cycles, and the highest count of each site spreads |
+| Random entries come from hubs | They come from the roster, so the sides of a partition merge |
+| Each peer sends its model to a hub | Each site sends one batch, sharded over the hubs |
+| Unweighted average, no commit, no disk | Sample-weighted, Paxos per round, a ledger of updates, an archive |

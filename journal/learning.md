@@ -108,3 +108,9 @@ only once it is included, as a peer does. Its figure is round 60 minus that of a
 At 20%, another site has the stale site's defect mix. At 40%, the only site where cracks are the most common defect is stale
 too. The worst effect of a return in any seed was -0.94 points of recall, at 40% and staleness 1. If a site with data of its
 own kind is late in every round, raise `collect_timeout` so that its updates are fresh.
+
+## The plot
+
+`python -m benchmarks.learning.comparison results --plot journal/learning.png` takes about 30 minutes on 8 cores, and `--plot` needs the extra `benchmarks`.
+
+![Accuracy and defect recall over 60 rounds, and the fleet's difference from a central server](learning.png)

@@ -68,3 +68,15 @@ The freeze is not in the model under `spec/`.
 
 With one attempt per member and 1,000 simulated peers, half of them silent, both surveys took 20.8 s together, and all survivors had the recovered ledger 0.2 s later. The
 time is all timeouts: 2 surveys, of 2 groups of 256, at 5 s. By the same count, 4,000 peers would need about 80 s, which was not run.
+
+## Duration
+
+A recovery asks every member twice, 256 at a time, and each time waits two request timeouts (10 s) for one that is silent. Right after the loss, it waits up to
+10 heartbeats for the lost peers' links to time out. With half of the peers silent and the default heartbeat:
+
+| | command | until every survivor holds the next round |
+| --- | --- | --- |
+| `recover`, 60 real processes | 21.1 to 21.2 s | 24.7 to 24.9 s |
+
+Pruning 40 rounds on the same 60 processes took 0.8 to 1.1 s, and every copy was deleted after 0.8 to 1.3 s. The figures are
+three runs of `python -m benchmarks.retention --rounds 40`, on 6 cores of a virtual machine that other work shared.

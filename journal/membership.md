@@ -88,3 +88,7 @@ verified (`tests/simulation/test_membership.py`).
 The cut-off minority had promised higher ballots, so it could not promise the coordinator's. The coordinator had a quorum without it, and never raised its ballot.
 A change that needed those peers was refused until the next commit. The coordinator now repeats phase 1 once before a refusal. Followers accept a higher ballot of their own
 coordinator at once: the change commits in 4.6 to 5.1 s, against 18 to 19 s when they wait for the timeout (6 simulated runs each).
+
+## Cost of a change
+
+`python -m benchmarks.roster_changes`, one run of commit `1c7b1e98`, in one process: with 4,000 peers, replacing a box is a change of 212 bytes, which a peer applies in 0.9 ms. It replays 1,000 of them in 7 ms.

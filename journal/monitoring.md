@@ -55,3 +55,15 @@ the common ones set markup from strings, which the content security policy forbi
 - A hop gave up on its parent after one heartbeat. It now waits for the request timeout, after 1,000 peers on
   overloaded cores answered almost only "no coordinator answers". That run had no working quorum either, so it does not
   show how much the change helps.
+
+## The dashboard's cost
+
+Nothing polls the fleet. A request for the coordinator's liveness check climbs the overlay, and each peer on the way keeps the answer for 1 s.
+After a restart, the first view fetches up to 112 records. With generated records of 4,000 peers in 300 sites and headless Chromium
+(`python -m benchmarks.dashboard`; 7 page loads on shared cores of an AMD EPYC machine):
+
+| | median | worst |
+| --- | --- | --- |
+| The coordinator's CPU time for a round's figures, which are 13 KB of its record | 4 ms | 5 ms |
+| `GET /v1/overview`: 220 KB, or 34 KB compressed | 73 ms | 122 ms |
+| From opening the link to the rendered data | 496 ms | 561 ms |

@@ -5,7 +5,7 @@ The synthetic task is a perceptron with no BatchNorm and no pretrained weights. 
 that users bring, and the limits on updates had to be chosen on real training ([faulty-updates.md](faulty-updates.md)).
 
 ## Setup
-`python -m benchmarks.learning.resnet SCENARIO`, described in [Learning quality](../docs/learning.md#a-pretrained-resnet-18). Unless marked, the figures are from 9 real peer
+`python -m benchmarks.learning.resnet SCENARIO`, described in [Learning quality](resnet.md). Unless marked, the figures are from 9 real peer
 processes on one loaded machine. The benchmark trains the boxes and submits through the HTTP API. Accuracy is the mean of the last 5 rounds.
 
 Training is chaotic: the same seed without any fault reached 71.2% on real peers and 68.0% with `--offline`, which differs only in the

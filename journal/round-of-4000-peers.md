@@ -86,7 +86,7 @@ D meets 30 s narrowly, with a quarter of the target's model and four times its p
 Between 76 and 151 pings to relays were late per round, most of them while the delta spread, and 7 were second misses. Two live hubs were replaced in round 3, long before it opened. I did not trace why.
 
 ## How to run 80 MB at 4 peers per core
-It needs 125 machines with 8 cores, 32 GB of memory and 20 GB of disk, for about 15 minutes: 250 core-hours. Follow [machines.md](../docs/machines.md#run-a-scenario), with these options on every command:
+It needs 125 machines with 8 cores, 32 GB of memory and 20 GB of disk, for about 15 minutes: 250 core-hours. Follow [testbed/README.md](../testbed/README.md#several-machines), with these options on every command:
 
 ```sh
 scenario=testbed/scenarios/main-4000.toml

@@ -132,3 +132,26 @@ against 0.16 to 0.21 s. The VM's host was overloaded, and the first of three run
 - **The transfer engine** has the pacers, the priorities and the payload requests, but the download and the archive keep their own loops. A
   pacer belongs to one peer and the link to its site, so priorities alone cannot replace the archive's wait for the site's download.
 - An empty round still writes the unchanged model.
+
+## The close in detail
+
+A round closes once it is open and every live peer has contributed, including any update that it holds or trains for the latest round. A peer that has just lacked disk space is not waited for, nor one that returns or catches up over 6.5 s after the opening (among 20 or more, the tolerance if that is shorter). Otherwise it closes at `--collect-timeout`, with these exceptions. An update that misses the close is deferred, and its upload goes on.
+
+| case | the round closes |
+| --- | --- |
+| 95% of 20 or more live peers have handed in or skipped | At the *flush time*, from which no relay waits for a trainer: one heartbeat and a quarter of the time since the opening later, and no sooner than the [tolerance](../docs/training.md#when-training-starts). Updates on their way get 5 s more from then or from a failover, plus 1.25 uploads at the stated rate that 95% of the peers reach, less what they could upload before the opening. They get at least 1.5 times what the latest batch needed, and 1% of a round for each 1% that is missing beyond 5%. The last 1% get at most the tolerance plus a quarter of the time that the others needed, or of a heartbeat. No later row extends that |
+| P5 needs the time | Earlier, to leave time for the loss of all hubs, but no sooner after the previous commit than both the round period and the collect timeout. With the defaults and 80 MB, that is 300 to 412 s after that commit instead of 480 s |
+| Submitted updates are still on their way | When no batch has arrived for the time that a delta needs to spread, multiplied by the ratio of missing to arrived updates, but at most for one upload and one spread. On busy links, even one missing update gets up to 6.5 s. Peers that are still training do not count |
+| A failover, or a batch is split for a capped or clipped update | When the sites have had time to resend: at most one collect timeout later, or 13 s if that is longer |
+| A [roster change](../docs/internals.md#safety-rules) or a [fenced](../docs/guarantees.md#fencing) peer waits for the commit | Within seconds |
+
+Only a resend moves the close past the **latest close**, which leaves time to commit under P5: 533.5 s after the previous commit, or earlier with slow hubs. A round without any update yet may
+use more of the 600 s. There is no latest close if the round period or the collect timeout is 540 s or more.
+
+A round that has no proposal 582 s after the previous commit closes without updates, and defers them. Two rounds in a row may do so.
+So that a fleet on links too slow for P5 still trains, some rounds first need failovers after a close or after the collect timeout:
+
+| case | failovers |
+| --- | --- |
+| Two rounds have deferred their updates, or one has missed P5, since the last round that included updates in time | 1, or 3 if the previous round was empty |
+| The 600 s have passed | 3 |

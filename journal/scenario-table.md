@@ -14,7 +14,7 @@ A row is a fleet and a list of steps, all of them frozen dataclasses. [replaced-
 | When does the spread start? | A hub's first payload for a peer that is no hub; the same from any peer of a hub's site | The second. With the first, one seed never fired, because the hubs' site-mates exported the model |
 | Which update was acknowledged too late for its last round? | From 0.1 s before the model is first stored; or before the hubs' last exchange | The second. The first failed an update that was acknowledged 8 ms after the close, which P3 exempts |
 | How exact is a trigger? | Polling every 0.1 s; stopping the scheduler at each frame | Each frame, but only while a trigger waits. Doing it in every wait doubled the time of the three largest rows |
-| What do the links allow? | The bound that `init` prints; one without the hub count | [Without it](../docs/simulator.md#the-link-bound), since a design could otherwise lower its own target by choosing few hubs |
+| What do the links allow? | The bound that `init` prints; one without the hub count | [Without it](../simulator/README.md#the-link-bound), since a design could otherwise lower its own target by choosing few hubs |
 
 The first versions of three overload and reachability rows did not show their failure:
 

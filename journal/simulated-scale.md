@@ -1,7 +1,7 @@
 # Simulating 4,000 and 10,000 peers
 
 The goal was the 4,000-peer fleet with 80 MB transfers through a day of outages, and 10,000 peers. The current figures are in
-docs/scale.md. All CPU times here are from a 32-core VM with a load average of 100 to 400, so they are high and noisy.
+[Performance](../docs/performance.md). All CPU times here are from a 32-core VM with a load average of 100 to 400, so they are high and noisy.
 
 ## The estimate was wrong by a factor of four
 
@@ -69,3 +69,29 @@ and no violation; 10 segments ran until their audit. A segment needs 4 to 7 GB o
 since a dead link then takes 32 s to notice. That is why `init` warns of such a heartbeat.
 
 In two runs of 4,000 peers, 12 single peers and 8 sites could each reach only one member. They found it in 1 to 18.5 s, and held the latest round after 8 to 51.5 s. A scan takes 4.2 s more for each 1,000 members beyond 4,000.
+
+## The benchmark, and what it hides
+
+```sh
+python -m benchmarks.scale run OUTPUT.json --rounds 4 --fault F1 --daily-outages
+python -m benchmarks.scale summarize *.json    # pools runs, finished or not
+```
+
+The fleet is `benchmarks/fleets/sites-4000.csv`: 300 sites at their true link rates and round-trip times, a 1 Gbit/s LAN, and transfers of 80 MB. Training takes 6 to 66 s.
+The first round of all 4,000 peers took over 20 minutes of CPU, so **no day of the whole fleet has been simulated** with the current data path.
+
+| outage | what happens |
+| --- | --- |
+| `--daily-outages`: site power, link drop, box power | 30, 150 and 300 a day at random times, for a median of 600, 60 and 90 s. These rates are assumptions. |
+| F1 | A hub or the coordinator loses power while it holds shards. |
+| F2 | 45% of the peers, with the coordinator and half of the hubs, are cut off until 30 s after the others commit. |
+| F3 | Sites with 30% of the peers lose power, and all return at the next commit, as the hubs rotate. |
+
+| simplification | effect |
+| --- | --- |
+| Callbacks take no time, and disks 2 ms per operation | No CPU or flash limit shows. Signatures are keyed hashes. |
+| A model of a few KB stands for the true size | Link time, windows, pieces and chunks have their true size. Blocks are 128 KiB instead of 32 KiB. |
+| `--max-site-size 2` | Site links carry their full bulk traffic, but the overlay, the records and the relay trees are small. |
+| `--request-factor` and `--heartbeat`, which save CPU time | Larger requests spread more slowly, and failures are noticed later. |
+| Sampled checks | P4 is checked at each new round and every 5 heartbeats, and each record on about 20 peers. `--time-limit` ends a run without the audit of its weights. |
+| Links have no queue or loss | Frames of up to 1,500 bytes pass bulk traffic. |

@@ -28,3 +28,44 @@ CPU time per start-up rose by 22% from the second quarter to the last, close to 
 were 90, 106, 124, 99, 108, 118, 141, 138 and 99 ms. Within each of those windows, the slope against the size of the peer's
 archive (up to 746 rounds) ranged from -8 to +7 ms per 100 archived rounds, so the machine's load explains more than the
 archive does. A cost of a few ms per 100 archived rounds is not excluded.
+
+## Measures and results
+
+```sh
+.venv/bin/python -m benchmarks.soak --peers 50 --rounds 2000
+```
+
+The benchmark runs back-to-back rounds on real processes on loopback, in 8 sites, with 10,000 parameters. Half of the peers
+never restart, so that a leak accumulates in them. Every 20 rounds one of the others restarts, after SIGTERM and SIGKILL in
+turn, and every 200 rounds 30% of the fleet does. Every round is verified as in the [round benchmark](../benchmarks/README.md).
+
+Means per peer, of release 0.2.4 or earlier on an 8-core AMD EPYC VM: 11 minutes, 225 restarts, no update rejected.
+
+| measure | rounds 1-500 | 501-1,000 | 1,001-1,500 | 1,501-2,000 | allowed growth |
+| --- | --- | --- | --- | --- | --- |
+| Private memory, MB | 20.4 | 21.7 | 22.0 | 22.2 | 3% |
+| Python's allocated blocks, thousands | 279.2 | 283.0 | 284.7 | 285.1 | 1% |
+| Descriptors | 102 | 103 | 102 | 104 | 10% |
+| asyncio tasks | 34.4 | 34.3 | 34.3 | 34.3 | 10% |
+| Threads | 15.1 | 15.6 | 15.8 | 15.9 | 10% |
+| CPU time per round, ms | 33 | 37 | 35 | 32 | 25% |
+| CPU time of a start-up, ms | 83 | 96 | 97 | 88 | 25% |
+| Wall time per round, s | 0.30 | 0.34 | 0.34 | 0.31 | not checked |
+| Wall time of a start-up, s | 0.36 | 0.30 | 0.30 | 0.29 | not checked |
+| `data/state`, kB | 4.6 | 6.0 | 6.0 | 6.1 | 10% |
+| `data/model.safetensors`, kB | 41 | 41 | 41 | 41 | 10% |
+| `data/rounds/`, kB | 114 | 115 | 115 | 115 | one model |
+| `data/updates/`, kB | 281 | 286 | 289 | 291 | one model |
+| `data/scratch/`, kB | 11 | 11 | 13 | 10 | one model |
+| `data/archive/`, MB | 1.1 | 3.2 | 5.4 | 7.5 | not checked |
+| Output on stderr, kB | 89 | 260 | 431 | 600 | not checked |
+
+The exit status is 1 if a measure grows by more than allowed from the second quarter to the last. The first quarter is left
+out, since the staleness window and the caches fill in it. A start-up lasts from the fork until the peer reports a round.
+
+- **Logs.** A peer writes about 340 bytes per round to stderr, and keeps no log file. Whatever receives them must rotate
+  them. The files in the `logs/` directory of a local fleet are not rotated.
+- **Memory** still rose by about 0.04 MB per 100 rounds at the end. A peer keeps an index of its archive, with about 250 bytes
+  for each round that it holds.
+- **Threads** start on demand. A peer has at most 12 for the disk.
+- **Start-up time** varies from window to window, so this run would not show a small growth.

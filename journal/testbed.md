@@ -61,3 +61,14 @@ One long poll per peer and round, on a kept connection. With 1,000 peers the har
 `random.toml` with seed 1, on the first data path with the poll fix: 131 faults in 30 minutes on 100 peers, 480 rounds,
 47,261 updates, all included, and no violation. The longest commit gap was 31 s, with three overlapping faults and a
 1,000-peer run starting on the same machine. Reading the state of every update afterwards took about 2 minutes.
+
+## Calibration
+
+`python -m testbed calibrate RATE_MBIT` measures a link. On a 32-core AMD EPYC VM, with the default queue:
+
+| configured Mbit/s | measured up | measured down | payload up | round trip under load |
+| --- | --- | --- | --- | --- |
+| 2.5 | 2.49 | 2.49 | 2.38 | 0.14 s |
+| 10 | 10.01 | 10.00 | 9.52 | 0.10 s |
+| 100 | 99.98 | 99.98 | 95.6 | 0.10 s |
+| 500 | 500.1 | 500.0 | 478.2 | 0.09 s |

@@ -82,3 +82,28 @@ the `Client` and `compute_delta` recycle, in the user's process.
   for 8 terms of 1M floats. Blocks of 8,192 to 65,536 values differed by under 30%, and 32,768 was the best.
 - Not built: reading the body past aiohttp's parser, straight into the buffer. It would save two of the server's three
   copies, but leaves the parser's state wrong for the next request of the connection.
+
+## Costs in release 0.2.4
+
+Milliseconds for a model of 20M float32 parameters (80 MB), without the training itself, on release 0.2.4 or earlier. Each figure is the range of
+the medians of three runs (two for `TorchTrainer`) of `python -m benchmarks.update_costs --repeats 5`, with real processes on a busy 32-core AMD EPYC VM.
+
+| step | time | work |
+| --- | --- | --- |
+| From the peer's model to the peer's delta through `TorchTrainer` | 87 to 99 | three copies and a subtraction |
+| The same through a plain `Trainer`, whose path `FlowerTrainer` shares | 91 to 105 | the same |
+| `Client.wait_for_model` | 47 to 49 | one transfer |
+| `compute_delta` | 16 to 21 | one subtraction |
+| `Client.submit_update`, up to the checks | 164 to 181 | one transfer into new pages, the norm and the hash |
+| `Client.submit_update`, up to the acknowledgement | 504 to 539 | also a TLS transfer, and two durable copies in sequence |
+
+| single operation on the same bytes | time |
+| --- | --- |
+| Copy into memory that is in use | 10 to 12 |
+| Transfer between two threads over plain loopback TCP | 46 to 55 |
+| BLAKE3 in 32 KiB blocks | 20 to 23 |
+| Norm, which is also the check for NaN | 5 to 6 |
+| Write and fsync | 43 to 48 |
+
+A `Client` and `compute_delta` each keep one released buffer for the next update. The first two calls,
+and every call while you hold on to all earlier results, take about 50 ms more for new pages.

@@ -10,7 +10,7 @@
 4 peers per core need 125 machines of 8 cores, which is the smallest cluster for the first two.
 
 ## Method
-`python -m testbed machines phases` prints the tables, and [machines.md](../docs/machines.md#where-the-time-goes) defines their columns and the limit. All figures are from real processes on **separate machines**:
+`python -m testbed machines phases` prints the tables, and [testbed/README.md](../testbed/README.md#where-the-time-goes) defines their columns and the limit. All figures are from real processes on **separate machines**:
 VMs of 8 cores (AMD EPYC) in 6 groups, with round trips of 20 to 70 ms between groups and 2 ms inside one. Every site is behind a modem with its true rates. The tunnels between the machines use the same cores.
 Traffic inside a site is unshaped, so the limit has no term for it.
 

@@ -1,4 +1,4 @@
-"""Checks of pins, `model set`, config, the pause, retention and server momentum (docs/controls.md)."""
+"""Checks of pins, `model set`, config, the pause, retention and server momentum (docs/operations.md)."""
 
 import dataclasses
 import itertools

@@ -1,4 +1,4 @@
-"""Recomputes every `capped_sample_count` and `clip_factor` from what the clients sent (docs/training.md).
+"""Recomputes every `capped_sample_count` and `clip_factor` from what the clients sent (journal/faulty-updates.md).
 
 The manual leaves open which of two middle values is the median, which of a peer's updates in one round is its
 latest, whether a rejected update counts, and whether a round's own norms raise its peak. Each quantity is therefore

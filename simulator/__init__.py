@@ -1,4 +1,4 @@
-"""A seeded, virtual-time simulator that runs the production Peer. See docs/simulator.md."""
+"""A seeded, virtual-time simulator that runs the production Peer. See simulator/README.md."""
 
 from simulator.config import FleetConfig, Site, create_sites
 from simulator.host import Host

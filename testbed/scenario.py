@@ -1,4 +1,4 @@
-"""The scenario file: the fleet, its network, the load and the faults. docs/testbed.md lists every key."""
+"""The scenario file: the fleet, its network, the load and the faults. testbed/README.md lists every key."""
 
 import csv
 import math

@@ -1,1 +1,1 @@
-"""Measures how well the fleet learns the synthetic task. docs/learning.md has the protocol and the results."""
+"""Measures how well the fleet learns the synthetic task. journal/learning.md has the protocol and the results."""

@@ -1,6 +1,6 @@
 """Compare the fleet's accuracy and defect recall with centralized federated averaging.
 
-    python -m benchmarks.learning.comparison results --plot docs/learning.png
+    python -m benchmarks.learning.comparison results --plot journal/learning.png
 
 Each curve is written to RESULT_DIRECTORY/METHOD-SEED.json, and one that exists is not computed again. The
 last line on stdout is the result as JSON. The exit status is 1 if a run is wrong or misses its tolerance.

@@ -1,1 +1,1 @@
-"""Thousands of simulated peers with 80 MB transfers, through outages. See docs/scale.md."""
+"""Thousands of simulated peers with 80 MB transfers, through outages. See journal/simulated-scale.md."""

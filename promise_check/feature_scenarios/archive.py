@@ -1,4 +1,4 @@
-"""The archive's repair rules, a full archive and pruning (docs/recovery.md)."""
+"""The archive's repair rules, a full archive and pruning (docs/internals.md)."""
 
 import asyncio
 import itertools

@@ -1,4 +1,4 @@
-"""The operator's controls (docs/controls.md) in seeded combinations, during outages and damage."""
+"""The operator's controls (docs/operations.md) in seeded combinations, during outages and damage."""
 
 import asyncio
 import contextlib

@@ -1,4 +1,4 @@
-"""Hubs that fail while other peers depend on the chunks that they hold (docs/architecture.md)."""
+"""Hubs that fail while other peers depend on the chunks that they hold (docs/internals.md)."""
 
 import asyncio
 from collections.abc import Awaitable, Callable

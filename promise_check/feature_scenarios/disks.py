@@ -1,4 +1,4 @@
-"""Disks that work, but are slow or low on space (docs/recovery.md)."""
+"""Disks that work, but are slow or low on space (docs/runbooks.md)."""
 
 import asyncio
 import time

@@ -1,4 +1,4 @@
-"""The status line, the log events and the dashboard's token (docs/monitoring.md)."""
+"""The status line, the log events and the dashboard's token (docs/operations.md)."""
 
 import re
 

@@ -1,4 +1,4 @@
-"""Outbound-only sites behind masquerading NAT (docs/provisioning.md)."""
+"""Outbound-only sites behind masquerading NAT (docs/deployment.md)."""
 
 import asyncio
 import hashlib

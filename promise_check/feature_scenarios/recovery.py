@@ -1,4 +1,4 @@
-"""`hubfleet recover`, in each situation of docs/recovery.md."""
+"""`hubfleet recover`, in each situation of docs/runbooks.md."""
 
 import asyncio
 import shutil

@@ -1,4 +1,4 @@
-"""Founding, file-level restores, re-imaged boxes and the upgrade (docs/guarantees.md, docs/provisioning.md)."""
+"""Founding, file-level restores, re-imaged boxes and the upgrade (docs/guarantees.md, docs/deployment.md)."""
 
 import asyncio
 import shutil

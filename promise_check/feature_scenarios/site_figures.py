@@ -12,12 +12,12 @@ from promise_check.workload import create_metrics
 
 OUTAGE_SECONDS = 20
 MAX_DURATION_ERROR_SECONDS = 5
-MAX_TRAFFIC_LAG_ROUNDS = 2  # docs/monitoring.md
+MAX_TRAFFIC_LAG_ROUNDS = 2  # docs/operations.md
 MAX_OVERHEAD_SHARE = 0.1  # Of TLS, and of the frames in flight.
 
 
 def compute_figures(records: list[dict], peers: list[str]) -> dict[str, float]:
-    """Return the shares and the loss of a site by the rules of docs/monitoring.md."""
+    """Return the shares and the loss of a site by the rules of docs/operations.md."""
     included_count, late_count, losses = 0, 0, []
     for record in records:
         if updates := [update for update in record["updates"] if update["peer"] in peers]:

@@ -1,1 +1,1 @@
-"""A table of scripted failures, driven and judged through public behaviour only. See docs/simulator.md."""
+"""A table of scripted failures, driven and judged through public behaviour only. See simulator/README.md."""

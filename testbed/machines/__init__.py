@@ -1,1 +1,1 @@
-"""Runs one fleet on several machines, and merges their records into one history. See docs/machines.md."""
+"""Runs one fleet on several machines, and merges their records into one history. See testbed/README.md."""

@@ -1,4 +1,4 @@
-"""Formats the breakdown of a run's rounds as Markdown. docs/machines.md explains the columns."""
+"""Formats the breakdown of a run's rounds as Markdown. testbed/README.md explains the columns."""
 
 import statistics
 from collections import Counter

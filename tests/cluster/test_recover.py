@@ -1,4 +1,4 @@
-"""The procedures of docs/recovery.md, on real peers."""
+"""The procedures of docs/runbooks.md, on real peers."""
 
 import itertools
 import shutil

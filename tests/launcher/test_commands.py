@@ -3,7 +3,6 @@
 import re
 import subprocess
 import sys
-from pathlib import Path
 
 import pytest
 import typer.main
@@ -13,9 +12,8 @@ from hubfleet.model.files import encode_weights
 from hubfleet.storage.durable import STORE_VERSION
 from hubfleet.transport.network import WIRE_VERSION
 from tests.cluster.workload import create_tensors
+from tests.launcher.command_reference import REFERENCE_PATH, generate_reference
 from tests.launcher.support import assert_error_line, run_command
-
-CLI_GUIDE_PATH = Path(__file__).parents[2] / "docs" / "cli.md"
 
 
 def init_fleet(directory, output_name, hosts=("127.0.0.1",) * 3):
@@ -56,7 +54,12 @@ def test_manual_has_exactly_the_options_of_the_commands():
             name for parameter in command.params for name in (*parameter.opts, *parameter.secondary_opts)
         )
         options |= {name for name in names if name.startswith("--")}
-    assert set(re.findall(r"--[a-z][a-z-]+", CLI_GUIDE_PATH.read_text())) == options
+    command_sections = REFERENCE_PATH.read_text().partition("\n## HTTP API\n")[0]
+    assert set(re.findall(r"--[a-z][a-z-]+", command_sections)) == options
+
+
+def test_generated_reference_is_current():
+    assert REFERENCE_PATH.read_text() == generate_reference(), "run tests.launcher.command_reference"
 
 
 @pytest.mark.parametrize("command", ["members remove p1", "certificates renew", "prune --keep 1", "recover"])

@@ -203,11 +203,11 @@ def test_real_peer_serves_every_metric_of_the_rules_and_the_manual():
         for name, label, value in re.findall(r'(?<![:\w])(hubfleet_\w+)(?:\{(\w+)="(\w+)"\})?', rule["expr"]):
             assert any(s.name == name and s.labels.get(label, "") == value for s in samples), rule
 
-    manual = (ROOT / "docs" / "monitoring.md").read_text()
+    reference, runbooks = ((ROOT / "docs" / name).read_text() for name in ("reference.md", "runbooks.md"))
     served_names = {
         re.sub("_(bucket|sum|count)$", "", name) for name in values if not name.endswith("_created")
     } | {family.name for family in families if not family.samples}
-    assert set(re.findall(r"`(hubfleet_\w+)", manual)) == {
+    assert set(re.findall(r"`(hubfleet_\w+)", reference)) == {
         n for n in served_names if n.startswith("hubfleet_")
     }
-    assert set(re.findall(r"`(Hubfleet\w+)`", manual)) == set(ALERTS)
+    assert set(re.findall(r"`(Hubfleet\w+)`", runbooks)) == set(ALERTS)

@@ -11,7 +11,7 @@ from tests.simulation.test_recovery_survivors import commit_without, list_model_
 
 
 def move_later_rounds(host, first_round):
-    """Follow "Rounds without a state file" in docs/recovery.md."""
+    """Follow the steps for a survivor without data/state in docs/runbooks.md."""
     files = host.disk.files
     host.restore_disk(
         {

@@ -50,7 +50,7 @@ FAILING_RUNS = {
     ("capacity/sweep-70-percent", 7),
     ("commit-gap/coordinator-loses-power-2-times", 9),
 }
-IS_OPEN_BUG = pytest.mark.xfail(raises=AssertionError, reason="listed in docs/known-issues.md")
+IS_OPEN_BUG = pytest.mark.xfail(raises=AssertionError, reason="listed in docs/guarantees.md")
 RUNS = [
     pytest.param(name, seed, marks=[IS_OPEN_BUG] * ((name, seed) in FAILING_RUNS))
     for pattern, seeds in SEEDS_BY_PATTERN.items()

@@ -1,4 +1,4 @@
-"""Runs the `sh` blocks of docs/tutorial.md. Its `console` blocks need a package index or other machines."""
+"""Runs the `sh` blocks of docs/quick-start.md. Its `console` blocks need a package index or other machines."""
 
 import contextlib
 import importlib.util
@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-TUTORIAL_PATH = Path(__file__).parents[2] / "docs" / "tutorial.md"
+TUTORIAL_PATH = Path(__file__).parents[2] / "docs" / "quick-start.md"
 PYTORCH_SECTION = "Train a PyTorch model"
 FLOWER_SECTION = "Train a Flower client"
 

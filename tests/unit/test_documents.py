@@ -7,7 +7,8 @@ from pathlib import Path
 import pytest
 
 CHECKOUT = Path(__file__).parents[2]
-PATHS = sorted(path for name in (".", "docs", "journal", "spec") for path in (CHECKOUT / name).glob("*.md"))
+DIRECTORY_NAMES = ".", "benchmarks", "docs", "journal", "promise_check", "simulator", "spec", "testbed"
+PATHS = sorted(path for name in DIRECTORY_NAMES for path in (CHECKOUT / name).glob("*.md"))
 
 
 def read_prose(path):

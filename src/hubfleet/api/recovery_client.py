@@ -1,4 +1,4 @@
-"""RecoveryClient, the name under which docs/recovery.md documents AdminClient."""
+"""RecoveryClient, the name under which docs/reference.md documents AdminClient."""
 
 from hubfleet.api.admin_client import AdminClient
 

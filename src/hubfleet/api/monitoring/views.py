@@ -1,4 +1,4 @@
-"""The bodies of the monitoring routes. docs/monitoring.md describes the fields."""
+"""The bodies of the monitoring routes. docs/reference.md describes the fields."""
 
 from typing import Literal, TypeAlias
 

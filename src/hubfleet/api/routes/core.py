@@ -1,4 +1,4 @@
-"""The handlers of the HTTP API. docs/http-api.md describes each route."""
+"""The handlers of the HTTP API. docs/reference.md describes each route."""
 
 import asyncio
 import json
