@@ -11,3 +11,9 @@
 | No download asks a neighbour that is still sending an overdue reply. Not kept | That peer asks twice instead of four times, but the other neighbour misses P4 on seed 2 |
 
 **Open.** A verdict on a source should outlive the download, and `_find_site_target` should ignore the chunks of such a source. Seed 2 is marked as expected to fail.
+
+## Requests of an abandoned download
+
+Seed 2 of `catch-up/outdated-download-heartbeat-5` took 60.6 s to catch up, and showed another cause. In the 0.1 s between two records, the importer sent two requests for the outdated round.
+One went onto a connection in TCP backoff, and the requests from before the outage held the pacer too, so the latest round had no request for 22 s.
+A download that ends while it is cut off now frees its slots. The first request then leaves 0.5 s after the heal. Other downloads keep theirs, since their bytes are really on the link.

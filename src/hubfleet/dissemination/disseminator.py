@@ -252,6 +252,8 @@ class ModelDisseminator:
     def _end_download(self) -> None:
         if self._evaluation:
             self._evaluation.task.cancel()
+        if self._download:
+            self._download.release_requests()
         self._download = self._evaluation = None
 
     def _release_buffers(self) -> None:

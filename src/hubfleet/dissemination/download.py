@@ -225,6 +225,11 @@ class Download:
         if link_failure := self._link_failures.pop(source, None):
             asyncio.get_running_loop().call_later(delay, link_failure.set_result, None)
 
+    def release_requests(self) -> None:
+        """Call when this download is abandoned. After an outage, a request in TCP backoff must not hold the pacer."""
+        for source in list(self._link_failures) if self.was_cut_off else ():
+            self.abandon_source(source, 0.0)
+
     def _start_request(self, source: int, available: int, pacer: Pacer) -> None:
         offsets = self.buffer.manifest.chunk_offsets
         if pacer.request_bytes < 2 * offsets[-1] // self.buffer.all_chunks.bit_count():
