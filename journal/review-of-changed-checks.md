@@ -242,6 +242,10 @@ A model that wrote none of these changes read them. The figures are simulated. C
 | `test_neighbours_of_a_slow_importer…` is expected to fail (4391ecfc) | **Weakened, and partly restored.** Seed 2 passed and was required until 43f8ae64. With that commit only seed 11 passes, and without it only seed 2, so it has moved the bug. Seed 11 is now required |
 | `upgrade_faults` removes a box without a trainer instead of a hub (f0e9b40b) | **Narrower.** The check `trainers` takes the refused last result of a removed box for a lost one. That scenario no longer removes a hub on purpose, or a training box |
 | `upgrade_controls` counts a switch as a restart of every peer | Holds. The manual lets an exact fleet lose its momentum then |
+| `coordinator-loses-power-2-times` is expected to fail on seed 9 (009d1ad2) | **Weakened, and not restored.** That seed passed and was required. A change of timing moved the fault, and 2 updates instead of 8 are now in the round. It is a known issue |
+| The promise check's quartile of over 131,071 values (c2458851) | Looser, by under 2% instead of 0.1%, and justified. From that size the peers sample at least 43,690 values, so the old limit was below their sampling error. Smaller models keep it |
+| The planted expiry reports its update to the checker (79308f67) | As strict. The checker had not known that update, and the case without the bug remains |
+| The tests of the manual read the new chapters (481b8d39) | The same assertions, and links are checked in four more directories |
 | Seven marks of expected failures are gone | Stricter |
 
 The running sums, the addition in place, the merged heartbeat responses and `upgrade/` were read for a lost, doubled or miscounted item, and none was found. Each running sum still
