@@ -86,19 +86,25 @@ D meets 30 s narrowly, with a quarter of the target's model and four times its p
 Between 76 and 151 pings to relays were late per round, most of them while the delta spread, and 7 were second misses. Two live hubs were replaced in round 3, long before it opened. I did not trace why.
 
 ## How to run 80 MB at 4 peers per core
-It needs 125 machines with 8 cores, 32 GB of memory and 20 GB of disk, for about 15 minutes: 250 core-hours. Follow [testbed/README.md](../testbed/README.md#several-machines), with these options on every command:
+[Where the time goes](where-the-time-goes.md) has those runs. They need 125 machines with 8 cores, 32 GB of memory and 12 GB of disk. Follow [testbed/README.md](../testbed/README.md#several-machines), with these options on every command:
 
 ```sh
 scenario=testbed/scenarios/main-4000.toml
-python -m testbed machines inventory $scenario host{0..124} > peers.csv
-# Back to back, about 3 minutes. Collect with --last-round 8.
+python -m testbed machines inventory $scenario host{0..124} --group-size 21 --first-port 2000 > peers.csv
+# Back to back: 10 rounds take 6 minutes with the start and the collection.
 --set settings.precision=compact --set load.warm_up_round_count=2
-# Latency, from a second fleet, about 11 minutes. Collect with --last-round 2, which waits for round 3 if an update was late.
+# Latency, from a second fleet: 8 minutes. Collect with --last-round 2.
 --set settings.precision=compact --set settings.round_period=300 --set 'load.training_range_seconds=[6,66]' --set load.warm_up_round_count=1
+# Optionally, the slow sites behind NAT.
+--set fleet.nat_max_uplink_mbit=15
 ```
 
-- Provision both fleets first, which takes a minute each. The machines need `nft` with its libraries, besides the Python dependencies.
-- `inventory` splits the sites of over 32 peers across any hosts. Added delay would then apply inside a site, so edit the inventory to keep each site in one group of machines without delay, and partition only between groups.
-- Stop no runner until every machine has collected. Keep `deadlines.settle` above the period.
+For `main-10000.toml`, use 80 hosts and `--group-size 14`. Its 39 rounds took 9 minutes.
+
+- Provision every fleet first, and try the same build on one machine. The machines need `nft` with its libraries, and the package's metadata, besides the Python dependencies.
+- Add delays and partitions only between the groups.
+- Stop no runner, **and copy no record,** until every machine has collected. A record that ends earlier fails the check `ledger`.
+- After round 2 of the latency run, `hubfleet config set` closes round 3 at once, so that the collection does not wait a period for a late update.
 - The coordinator holds no shard in a fleet of this size, so a fault that targets it needs `min_held_update_count = 1`.
-- Record each machine's stolen time. One slow machine sets the back-to-back round.
+- The machines differ by a factor of 2 to 4, and the slowest set the back-to-back round. Compare two commits only on the same machines.
+- `py-spy record --subprocesses --nonblocking` on a runner's supervisor profiles every role. Leave that round out of the figures.

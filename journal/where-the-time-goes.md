@@ -142,3 +142,128 @@ The last figure includes the start of 125 processes per VM. Round 1 committed 98
 
 **One relay stalls for a heartbeat in most rounds.** In 6 of 9 rounds of the first 4,000-peer fleet, one or two sites with two relay levels had all their acknowledgements after 2 to 3 s, but their root started its batch 2 to 3 s later,
 and usually a second one after it. So 90% of the batches were in at 2.4 s, and the round closed at 4.8 s. The fleet with NAT had no such stall in the 6 rounds that I looked at, which explains its shorter rounds. I do not know why it had none.
+`afda9cc2` later ended a relay's wait for an update that had bypassed it, which gives the same signature in the simulator. These fleets were not run again.
+
+## Table 2: after the work on table 1's causes
+Commit `63ef3466`, with the 148 slow sites behind NAT, on another 125 VMs. **These were more uneven:** the slowest needed 2.2 times the median's time, against 1.5 in table 1. So the two tables mix code, NAT and machines.
+Two fleets ran one after the other, for 325 core-hours in all.
+
+### Back to back
+One run of 17 rounds. **It failed the checker, because I copied each machine's record as soon as that machine had collected.** Six records ended 24 to 28 s before round 18, which a later machine still read.
+So 86 updates of round 18, all from those six, had no recorded hand-in. There was no other violation, and the weights of all rounds were right. Rounds 1 and 2 took 46.4 and 29.9 s, and the profiled round 8 took 37.8 s.
+
+| measure | value |
+| --- | --- |
+| peers; machines; cores | 4000; 125; 1000 |
+| seconds per round, 3 to 7 | 23.9 (18.6 to 26.3) |
+| limit, s | 6.48 |
+| round over limit | 3.7 |
+| limit of the links: upload + download, s | 4.42 + 2.06 |
+| of the cores: median; slowest machine, s | 0.60; 0.88 |
+| of the median disk, s | 0.51 |
+| update latency p50 / p99, s | 22.6 / 27.2 |
+| the same from the start of training, s | 22.7 / 27.3 |
+| updates in their first round | 99.61% |
+| machines: cores busy | 34% (24% to 52%) |
+| machines: time stolen | 5% (0% to 46%) |
+| machines: slowdown | 1.00 (0.61 to 2.16) |
+
+| phase | count | 50% | 90% | last | mean s | computing | run queue | disk | link | waiting | for | why the last 10% were last | where they were |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| plan received | 3609 | 0.6 | 0.6 | 1.0 | 0.50 | 21% | 78% | 1% | 0% | 0% | a quorum's promises | late start 45%, busy machine 22% | 100 Mbit/s 41%, 500 Mbit/s 35%, 15 Mbit/s 17% |
+| trained, handed in | 4000 | 1.4 | 2.3 | 5.9 | 1.17 | 21% | 78% | 0% | 0% | 0% | the schedule, the trainer | late start 56%, slower machine 28%, busy machine 16% | 500 Mbit/s 40%, 100 Mbit/s 40% |
+| encoded, acknowledged | 4000 | 4.5 | 6.7 | 15.6 | 3.12 | 19% | 38% | 1% | 1% | 41% | the second copy | waiting 53%, late start 24%, slower machine 16% | 500 Mbit/s 48%, 100 Mbit/s 42% |
+| site batch complete | 299 | 5.4 | 8.6 | 16.1 | 1.03 | 62% | 16% | 1% | 2% | 19% | the site's boxes and relays | late start 69% | 500 Mbit/s 52%, 100 Mbit/s 39% |
+| site batch encoded | 299 | 6.0 | 9.7 | 16.2 | 0.76 | 85% | 12% | 0% | 1% | 2% | its check | late start 98% | 500 Mbit/s 49%, 100 Mbit/s 39% |
+| uploaded to the hubs | 299 | 11.6 | 14.4 | 19.9 | 4.56 | 8% | 1% | 0% | 30% | 61% | the hubs | late start 44%, waiting 43% | 15 Mbit/s 37%, 10 Mbit/s 27%, 500 Mbit/s 18%, 100 Mbit/s 18% |
+| reduction started | 19 | 20.0 | 20.0 | 20.0 | 13.92 | 33% | 5% | 0% | 9% | 52% | the last batch, the round's check | late start 50%, waiting 30% | 500 Mbit/s 100%, node107 20%, node97 20% |
+| shard reduced | 19 | 20.1 | 20.2 | 20.4 | 0.09 | 94% | 1% | 0% | 1% | 4% | former hubs, other groups | waiting 60%, more work 30% | 500 Mbit/s 100%, node107 20% |
+| delta announced | 4000 | 20.5 | 20.5 | 21.0 | 14.36 | 3% | 1% | 0% | 7% | 89% | the batches, the reduction | late start 36%, waiting 31%, link 26% | 100 Mbit/s 42%, 500 Mbit/s 33%, 15 Mbit/s 19% |
+| delta downloaded | 4000 | 22.5 | 23.7 | 27.2 | 1.98 | 13% | 28% | 0% | 29% | 30% | the peers upstream | waiting 57%, link 21%, slower machine 21% | 500 Mbit/s 41%, 100 Mbit/s 32%, 10 Mbit/s 21% |
+| model rebuilt | 4000 | 22.9 | 24.3 | 27.8 | 0.35 | 30% | 69% | 0% | 1% | 0% | worker threads | late start 94% | 500 Mbit/s 42%, 100 Mbit/s 36% |
+| model stored | 4000 | 23.0 | 24.4 | 28.9 | 0.06 | 27% | 53% | 19% | 0% | 0% | worker threads | late start 93% | 500 Mbit/s 40%, 100 Mbit/s 40% |
+| voted | 3341 | 23.7 | 23.9 | 24.7 | 0.91 | 2% | 1% | 1% | 6% | 90% | a quorum's models, the proposal | late start 63%, waiting 32% | 100 Mbit/s 48%, 500 Mbit/s 33% |
+| holds the result | 4000 | 24.0 | 24.4 | 28.9 | 0.28 | 5% | 8% | 17% | 6% | 64% | a quorum's votes, the commit | late start 91% | 500 Mbit/s 41%, 100 Mbit/s 39% |
+| whole round | 4000 | 24.0 | 24.4 | 28.9 | 22.50 | 7% | 16% | 1% | 8% | 68% | all of the above | slower machine 34%, waiting 24%, link 19% | 500 Mbit/s 41%, 100 Mbit/s 39% |
+
+| role | CPU s per round | busiest | messages sent | busiest |
+| --- | --- | --- | --- | --- |
+| coordinator | 2.67 | 2.67 | 1888 | 1888 |
+| hub | 7.30 | 10.65 | 2032 | 2388 |
+| other | 1.30 | 6.69 | 324 | 1637 |
+| site root | 3.91 | 7.52 | 811 | 1676 |
+
+| seconds | table 1 | table 2 |
+| --- | --- | --- |
+| from the parent's commit to the start of the reduction | 18.2 | 20.0 |
+| of that, the mean upload | 3.3 | 4.6 |
+| the tail, from 90% of the batches to the last | 5.2 | 5.5 |
+| from there to the delta's announcement | 2.4 | 0.5 |
+| from there to the commit | 4.5 | 3.4 |
+| CPU of the median plain box; site root; hub | 1.7; 4.7; 9.6 | 1.3; 3.9; 7.3 |
+
+| fault, where the median round without one took 24.5 s | seconds |
+| --- | --- |
+| delay by a killed hub | 1.5 |
+| F2, 34% cut off for 43 s: its round; the worst until all held the latest round; that catch-up | 30.2; 27.9; 19.2 |
+| F3, 32% without power for 40 s: its round; the worst after the restart; the catch-up | 40.7; 42.7; 32.3 |
+
+In the round of 42.7 s, the disk of one VM also hung for over 32 s. Two live hubs were replaced as too slow, in rounds 8 and 15.
+
+### At the 300 s period
+6 to 66 s of training. One measured round, which **passed the checker.** It opened about 215 s after its parent's commit. Each trainer had a history of one training, where a running fleet has 20.
+
+| measure | value |
+| --- | --- |
+| peers; machines; cores | 4000; 125; 1000 |
+| limit, s | 6.48 |
+| limit of the links: upload + download, s | 4.42 + 2.06 |
+| of the cores: median; slowest machine, s | 0.59; 0.97 |
+| of the median disk, s | 0.59 |
+| update latency p50 / p99, s | 21.9 / 31.1 |
+| the same from the start of training, s | 58.1 / 91.2 |
+| updates in their first round | 100.00% |
+| machines: cores busy | 8% (6% to 13%) |
+| machines: time stolen | 4% (0% to 27%) |
+| machines: slowdown | 1.00 (0.51 to 2.76) |
+
+| phase | count | 50% | 90% | last | mean s | computing | run queue | disk | link | waiting | for | why the last 10% were last | where they were |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| plan received | 3393 | 0.8 | 0.9 | 1.3 | 0.69 | 20% | 67% | 12% | 0% | 2% | a quorum's promises | busy machine 41%, late start 17%, disk 16% | 500 Mbit/s 53%, 100 Mbit/s 35% |
+| trained, handed in | 4000 | 218.3 | 222.5 | 230.8 | 216.95 | 1% | 0% | 0% | 0% | 99% | the schedule, the trainer | waiting 96% | 100 Mbit/s 48%, 500 Mbit/s 47% |
+| encoded, acknowledged | 4000 | 219.2 | 223.2 | 231.4 | 0.80 | 50% | 4% | 1% | 3% | 42% | the second copy | late start 99% | 500 Mbit/s 47%, 100 Mbit/s 47% |
+| site batch complete | 301 | 223.3 | 228.8 | 232.4 | 15.21 | 7% | 1% | 0% | 0% | 92% | the site's boxes and relays | waiting 67%, late start 27% | 500 Mbit/s 60%, 100 Mbit/s 40% |
+| site batch encoded | 301 | 224.1 | 229.6 | 233.3 | 0.79 | 88% | 5% | 0% | 2% | 5% | its check | late start 100% | 500 Mbit/s 57%, 100 Mbit/s 43% |
+| uploaded to the hubs | 301 | 225.9 | 230.4 | 233.8 | 1.95 | 6% | 0% | 0% | 76% | 18% | the hubs | late start 97% | 500 Mbit/s 57%, 100 Mbit/s 40% |
+| reduction started | 19 | 234.1 | 234.2 | 234.2 | 13.51 | 29% | 4% | 0% | 9% | 58% | the last batch, the round's check | waiting 50%, late start 50% | 500 Mbit/s 100%, node54 50%, node66 50% |
+| shard reduced | 19 | 234.2 | 234.4 | 234.6 | 0.11 | 80% | 2% | 0% | 0% | 17% | former hubs, other groups | waiting 100% | 500 Mbit/s 100%, node53 50%, node68 50% |
+| delta announced | 4000 | 235.2 | 235.2 | 235.7 | 16.24 | 2% | 0% | 0% | 6% | 91% | the batches, the reduction | waiting 38%, late start 36%, link 18% | 100 Mbit/s 38%, 500 Mbit/s 36%, 15 Mbit/s 16% |
+| delta downloaded | 4000 | 238.1 | 239.4 | 241.6 | 2.87 | 14% | 44% | 0% | 21% | 21% | the peers upstream | waiting 60%, slower machine 16% | 500 Mbit/s 50%, 100 Mbit/s 21%, 15 Mbit/s 15% |
+| model rebuilt | 4000 | 238.5 | 239.8 | 243.0 | 0.37 | 28% | 70% | 0% | 1% | 0% | worker threads | late start 94% | 500 Mbit/s 48%, 100 Mbit/s 28% |
+| model stored | 4000 | 238.6 | 240.0 | 243.8 | 0.07 | 31% | 58% | 10% | 0% | 1% | worker threads | late start 100% | 500 Mbit/s 48%, 100 Mbit/s 28% |
+| voted | 3268 | 239.7 | 239.8 | 242.2 | 1.19 | 2% | 0% | 1% | 4% | 93% | a quorum's models, the proposal | late start 60%, waiting 34% | 500 Mbit/s 40%, 100 Mbit/s 37% |
+| holds the result | 4000 | 239.9 | 240.3 | 243.8 | 0.36 | 5% | 8% | 14% | 7% | 66% | a quorum's votes, the commit | late start 78% | 500 Mbit/s 48%, 100 Mbit/s 28%, 15 Mbit/s 16% |
+| whole round | 4000 | 239.9 | 240.3 | 243.8 | 239.53 | 1% | 1% | 0% | 1% | 97% | all of the above | link 33%, slower machine 23%, waiting 20% | 500 Mbit/s 48%, 100 Mbit/s 28%, 15 Mbit/s 16% |
+
+| role | CPU s per round | busiest | messages sent | busiest |
+| --- | --- | --- | --- | --- |
+| coordinator | 13.04 | 13.04 | 7991 | 7991 |
+| hub | 10.20 | 15.49 | 3083 | 3700 |
+| other | 2.54 | 10.03 | 1150 | 9763 |
+| site root | 5.30 | 11.58 | 1895 | 3250 |
+
+**The p99 of 31.1 s misses the target of 30,** and 91.2 s from the start of training meet theirs of 95. The median update waits 12.5 s for the last hand-in, 3.3 s more for the last batch, and 5.8 s for the rest of the round.
+Six live hubs were replaced while the fleet was idle or training, the last about 14 s before the opening. I did not trace why. The coordinator's 13 s of CPU are for the whole period, and include its own update.
+
+## What stands in the way
+The back-to-back round is at 3.7 times its limit, and misses 15 s. Everything after the close has shrunk, and the collection, which is 20 of the 24 s, has not.
+
+1. **Every site waits for the slowest hub.** A site with 500 Mbit/s uploads for 3.4 s what its link carries in 0.1 s. A hub has used 6.4 s of CPU by the close, and the busiest 8 to 11 s, while 31 other peers share its 8 cores.
+   A quarter of its samples are in `VectorFiles._verify_chunks`, and a tenth in TLS handshakes. In 3 of the 5 rounds, a hub was on a VM that was twice as slow as the median. That this hub sets the uploads' duration is my inference: the record has no time per shard.
+2. **Acknowledgements wait for their relay.** Hubs are no longer relays: 3 updates had one as their replica, against 124. But **the waits of over 4 s rose from 130 to 647** of about 19,800, and the waiting share of that phase from 17% to 41%.
+   A relay now adds each input as it arrives, which may delay its answers. One run on other machines cannot separate that from the slower VMs.
+3. **The last batch comes from a slow machine or the largest site.** In 3 rounds it was from a VM with a slowdown of 1.8 to 2.5, in one from a site of 87 boxes, and in one from a VM whose boxes all handed in only after 16 s.
+   The round waited for each of them.
+4. **Four boxes share a core,** and all encode at the same instant. The run queue has 38% of the time to the acknowledgement, and 69% of the rebuild. A real box has cores of its own.
+
+The next measurement should time each shard of an upload, and alternate two commits on the same machines.
