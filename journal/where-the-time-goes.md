@@ -267,3 +267,6 @@ The back-to-back round is at 3.7 times its limit, and misses 15 s. Everything af
 4. **Four boxes share a core,** and all encode at the same instant. The run queue has 38% of the time to the acknowledgement, and 69% of the rebuild. A real box has cores of its own.
 
 The next measurement should time each shard of an upload, and alternate two commits on the same machines.
+
+## The two commits on the same machines
+Question: did the changes between the tables slow the acknowledgements and the uploads, or did the slower VMs? `sites-200` at 80 MB needs 50 cores to stay at 4 peers per core.
