@@ -464,4 +464,5 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [The simulator](simulator.md)
 - [The table of scenarios](scenario-table.md)
 - [The testbed](testbed.md)
+- [Trial of the manual](trial-of-the-manual.md)
 - [What can be deleted from `src/`](what-can-be-deleted.md)
