@@ -21,8 +21,7 @@ Not tried: systemd, SSH forwarding, and an upgrade that changes a format, since 
 
 ## Misleading output, still open
 
-- `(unusual)` names a site in nearly every column of a uniform fleet, as for losses of 7.748, 7.762 and 7.791.
 - `rounds` says `north in disseminate` for a phase of 0.0 s.
 - During a normal first start, the status line includes advice to delete `data/`, which applies only to re-imaged boxes.
-- With a superseded `api.token`, `status` says to send an `Authorization` header, not that the token is wrong.
-- `init` recommends `hubfleet prune` against a full disk, and does not mention `--keep-rounds`.
+
+Three more are fixed. That row of `sites` is now `(extreme)`, since it names a site also for losses of 7.748, 7.762 and 7.791. A wrong token is called wrong, and `init` mentions `--keep-rounds`.

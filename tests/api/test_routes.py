@@ -50,6 +50,11 @@ def test_other_routes_need_the_token(fleet, authorization):
         assert (response.status, response.get_error_code()) == (401, "unauthorized")
 
 
+def test_wrong_token_is_named_as_the_cause(fleet):
+    response = send_request(fleet.paths[0], "GET", "/v1/overlay", Authorization="Bearer other")
+    assert b"the token is not the api.token" in response.body
+
+
 def test_round_routes_agree_with_each_other(fleet):
     client = fleet.clients[0]
     round_number = wait_for_unused_round(client)

@@ -230,7 +230,11 @@ def _create_access_check(token: str) -> Middleware:
 
         is_viewer = path == OVERVIEW_PATH and hmac.compare_digest(given_bytes, dashboard_token)
         if not (has_token or is_viewer or path is None or path in PUBLIC_PATHS or path in STATIC_PATHS):
-            raise UnauthorizedError("send the peer's api.token as 'Authorization: Bearer TOKEN'")
+            raise UnauthorizedError(
+                "the token is not the api.token of the peer at this address"
+                if given_bytes
+                else "send the peer's api.token as 'Authorization: Bearer TOKEN'"
+            )
         # One handler starts per iteration of the event loop, so that many cannot delay a heartbeat together.
         async with start_lock:
             await asyncio.sleep(0)

@@ -56,7 +56,8 @@ def describe_archive_growth(roster: Roster, model_size: int, vector_size: int, f
         return f"Archive: a box stores up to {rate}."
     return (
         f"Archive: a box stores up to {rate}. A disk with {_format_bytes(free_bytes)} free, as here, is full "
-        f"in {_format_forecast(round_count, round_count * period or None)}. Run `hubfleet prune` before then."
+        f"in {_format_forecast(round_count, round_count * period or None)}. "
+        "Set --keep-rounds, or run `hubfleet prune` before then."
     )
 
 

@@ -40,7 +40,7 @@ def list_sites(
             print_json(site)
         return
     columns: list[list[object]] = [
-        ["SITE", *(site.name for site in sites), "(median)", "(unusual)"],
+        ["SITE", *(site.name for site in sites), "(median)", "(extreme)"],
         ["STATE", *(site.state for site in sites), "", ""],
         ["HEARD", *(f"{site.heard_peer_count}/{site.peer_count}" for site in sites), "", ""],
     ]
