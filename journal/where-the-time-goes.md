@@ -261,12 +261,25 @@ The back-to-back round is at 3.7 times its limit, and misses 15 s. Everything af
 1. **Every site waits for the slowest hub.** A site with 500 Mbit/s uploads for 3.4 s what its link carries in 0.1 s. A hub has used 6.4 s of CPU by the close, and the busiest 8 to 11 s, while 31 other peers share its 8 cores.
    A quarter of its samples are in `VectorFiles._verify_chunks`, and a tenth in TLS handshakes. In 3 of the 5 rounds, a hub was on a VM that was twice as slow as the median. That this hub sets the uploads' duration is my inference: the record has no time per shard.
 2. **Acknowledgements wait for their relay.** Hubs are no longer relays: 3 updates had one as their replica, against 124. But **the waits of over 4 s rose from 130 to 647** of about 19,800, and the waiting share of that phase from 17% to 41%.
-   A relay now adds each input as it arrives, which may delay its answers. One run on other machines cannot separate that from the slower VMs.
+   A relay now adds each input as it arrives, which may delay its answers. The comparison below shows that the code doubled this wait, so the slower VMs are not the only cause.
 3. **The last batch comes from a slow machine or the largest site.** In 3 rounds it was from a VM with a slowdown of 1.8 to 2.5, in one from a site of 87 boxes, and in one from a VM whose boxes all handed in only after 16 s.
    The round waited for each of them.
 4. **Four boxes share a core,** and all encode at the same instant. The run queue has 38% of the time to the acknowledgement, and 69% of the rebuild. A real box has cores of its own.
 
-The next measurement should time each shard of an upload, and alternate two commits on the same machines.
+The next measurement should time each shard of an upload.
 
 ## The two commits on the same machines
 Question: did the changes between the tables slow the acknowledgements and the uploads, or did the slower VMs? `sites-200` at 80 MB needs 50 cores to stay at 4 peers per core.
+
+7 VMs without added delay or NAT, three alternated runs of each commit, rounds 2 to 5, 10 core-hours. All six passed the checker. The slowest VM's slowdown was 1.2 to 1.5, except in the first two runs of `63ef3466`, with 2.0 and 1.6.
+
+| seconds, per run | `d61e884c` | `63ef3466` |
+| --- | --- | --- |
+| median round | 11.9, 10.6, 12.5 | 12.0, 9.9, 10.0 |
+| from the hand-in to the acknowledgement, mean of the first 90% | 2.3, 2.1, 2.3 | 2.5, 2.2, 2.2 |
+| the wait for the relay in that phase, mean of all | 0.63, 0.48, 0.57 | 1.23, 0.97, 0.98 |
+| encoding the site's batch | 0.88, 0.79, 0.89 | 0.64, 0.55, 0.56 |
+| upload | 1.04, 1.08, 1.01 | 1.04, 1.01, 1.02 |
+| download | 1.59, 1.31, 1.49 | 1.24, 0.97, 1.14 |
+
+The new code is faster in the round, but **its relays answer twice as late,** which uses up what the boxes save on the run queue. The uploads are equal, but 20 sites do not load a hub as 300 do, so that part of the question stays open.
