@@ -15,8 +15,20 @@
 No GPU was available. Before the first run of a PyTorch task with these seeds, the protocol was therefore cut to what a few cores can do:
 one stage of the ResNet, a transformer of width 64, and 48 rounds.
 
-## Results
-The main figures are in [Learning quality](../docs/performance.md#learning-quality). The peers ran 14beb423 for the built-in task, and bb004df9 for the others.
+## Results of the whole protocol
+Real peers of dbdc43e8 on processor cores: three stages, 150 rounds, about 30 minutes per ResNet run. The table of [Learning quality](../docs/performance.md#learning-quality) has the differences. All nine are within 0.3 points.
+
+| runs, seeds 1 to 3 | `exact` | mean difference, points | mean difference of the loss | gain of `exact` in its last 10 rounds |
+| --- | --- | --- | --- | --- |
+| ResNet | 84.26, 86.96, 85.60 | +0.06 | -0.001 | 0.01, 0.14, -0.01 |
+| ResNet, F1 to F3 | 84.39, 86.89, 85.73 | +0.01 | 0.000 | 0.03, 0.06, -0.04 |
+| Language | 35.45, 35.39, 35.49 | -0.02 | -0.002 | 0.00, 0.03, 0.02 |
+
+The runs level off as their learning rate reaches zero. Every compact round had rounded tensors, no update was clipped or rejected, and both precisions included 1,319 updates with faults.
+The six runs with momentum were stopped at about round 50 to free their cores, and gave no result. Coarser steps, the noise floor and `--device cuda` have not been run at this length.
+
+## Results of the shortened protocol
+The peers ran 14beb423 for the built-in task, and bb004df9 for the others.
 
 | runs | seeds | `exact` | difference, points | difference of the loss | gain of `exact` in its last 10 rounds |
 | --- | --- | --- | --- | --- | --- |
@@ -37,7 +49,7 @@ The main figures are in [Learning quality](../docs/performance.md#learning-quali
 - **The PyTorch runs have not levelled off.** They show that `compact` learns as fast as `exact` for 48 rounds, and not that it reaches the same final accuracy.
 - The language model's difference changes sign with coarser steps, so one seed has a noise of at least about 0.2 points.
 
-## Not run, for lack of processor time
+## Not run in the shortened protocol
 - `exact` on real peers for the built-in task with seed 3, and with faults for seeds 2 and 3. The central server stands in for them.
 - Seeds 2 and 3 of momentum, of the language model and of the doubled steps. With seed 2, the language model ended at 29.39 in `exact`, and its `compact` run was stopped.
 - The noise floor, steps times 4, and a ResNet of more than one stage. `--device cuda` has never run.
