@@ -416,6 +416,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [What a round costs each peer](per-peer-protocol-cost.md)
 - [Encoded vectors, from the box to the hub](encoded-vectors.md)
 - [Summing rounded batches as they arrive](running-sums.md)
+- [Why acknowledgements and uploads wait](intake-waits.md)
 - [Does anything but the archive grow?](soak.md)
 - [Does the fleet learn as well as a central server?](learning.md)
 - [Does `compact` learn as well as `exact`?](compact-learning.md)
