@@ -15,7 +15,7 @@ from hubfleet.storage.unique_file import BIRTH_TIME_SEPARATOR
 from hubfleet.storage.worker_pool import WorkerPool
 
 MAX_THREAD_COUNT = 12  # More than the fsyncs of a relay, so that its reads do not wait for them.
-BULK_THREAD_COUNT = 2
+BULK_THREAD_COUNT = 1  # A second one competes for the GIL with the verification (journal/intake-waits.md).
 _IOV_MAX = os.sysconf("SC_IOV_MAX")
 _LONG_SIZE = struct.calcsize("l")
 _FS_IOC_GETVERSION = 0x80007601 | _LONG_SIZE << 16  # _IOR('v', 1, long) in linux/fs.h
