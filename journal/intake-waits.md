@@ -21,7 +21,7 @@ An upload needs all 19 hubs, so their mean load says little. In round 4 the medi
 A hub's intake is serial, by the GIL and the verification lock. Batches are encoded at 60 to 70 per second from 4 s on, but the uploads end at 30 to 55 per second until 14 or 15 s, on fast and slow links alike.
 That is a queue at one server, though the records do not name the hub for which each site waited. Before, the uploads ended at up to 50 to 100 per second.
 
-**The second thread for shards is a cause.** It reads and hashes while the first verifies, so the first hands over the GIL at each short NumPy call.
+**The second thread for shards is a cause.** It reads and hashes while the first verifies, so the first hands over the GIL at each short NumPy call. **Shards have one thread since `1a6c4f57`.**
 
 | `python -m benchmarks.reduction --hub 9`, idle VM, three runs each | 2 threads | 1 thread |
 | --- | --- | --- |
@@ -32,17 +32,26 @@ That is a queue at one server, though the records do not name the hub for which 
 The hubs' queue is the next limit, at about 15 s.
 
 ## Options in a real fleet
-`experiments/intake_variants.patch` has the variants and their script. They ran side by side on one 32-core VM, as real processes with 80 MB, three times.
-The fleets shared one disk and finished only 1 to 3 measured rounds, of 5 to 21 s, so the times showed nothing. These are the costs per round of the two busiest peers:
+`experiments/intake_variants.patch` has the variants and their script, and applies to `de06a549`. The variants ran side by side on one 32-core VM, as real processes with 80 MB, unshaped links and a tmpfs.
+Each figure is one run's mean over 5 rounds (once 4), in seconds from the round's start. The costs are per round, of the two busiest peers. These runs did not check the models.
 
-| a site of 30 on 8 cores | CPU s | voluntary context switches, thousands | page faults, thousands |
+| a site of 30 on 8 cores | last acknowledgement | batch encoded | CPU s | voluntary context switches, thousands |
+| --- | --- | --- | --- | --- |
+| Unchanged | 5.73, 6.16, 5.68 | 7.69, 8.24, 7.50 | 4.0, 4.5, 4.4 | 12 to 15 |
+| No running sums on relays | 4.97, 5.53, 5.22 | 8.63, 9.74, 8.73 | 4.1, 4.8, 4.6 | 15 to 19 |
+| One thread for all received vectors | 4.69, 5.22, 4.68 | 6.87, 7.33, 6.51 | 3.5, 3.9, 3.7 | 5 to 7 |
+
+So the running sums delay the last acknowledgement by 0.5 to 0.8 s, and advance the batch by 0.9 to 1.5 s. They stay.
+One thread for a relay's inputs advances both by 0.8 to 1.0 s in each run. **It is only in the patch,** because it shares the queue of the shards there, and has had no fault tests.
+
+| 24 sites of 2 with 3 hubs, on 16 cores | last upload | CPU s | voluntary context switches, thousands |
 | --- | --- | --- | --- |
-| Unchanged | 3.7, 4.2, 3.9 | 14 to 15 | 54 to 77 |
-| No running sums on relays | 4.1, 4.3, 3.8 | 15 to 18 | 5 to 13 |
-| One thread for all received vectors | 3.9, 3.4, 3.2 | 6 to 7 | 58 to 65 |
-| Both | 3.6, 3.7, 3.4 | 7 to 8 | 5 to 10 |
+| Two threads for shards | 6.70, 7.50, 7.00 | 4.0, 4.2, 3.9 | 22, 13, 14 |
+| One | 6.75, 7.05, 6.57 | 4.0, 3.8, 3.4 | 18, 7, 6 |
 
-With 24 sites of 2 and 3 hubs on 16 cores, they used 4.3, 3.6 and 3.1 s with two threads for shards, and 3.6, 3.6 and 3.5 s with one.
+That is a gain of 0.4 s in two runs and none in the third, so it is not established in a fleet. It has not run with 4,000 peers.
+
+**What failed.** With their files on one shared disk, the fleets finished only 1 to 3 measured rounds, of 5 to 21 s, and the times showed nothing.
 
 ## Next steps
 1. Give a relay's inputs one thread, in a queue apart from the shards, behind which a hub's inputs would wait again. One hung write would then block all inputs, so run the disk fault tests.

@@ -47,7 +47,7 @@ With three inputs the total is unchanged, so a relay with fewer keeps no running
 and a relay all of it, from its third input until its sum. A 400 MB model has running sums for a fifth of its chunks.
 
 **A wrong guess: that 300 batches after the close were the whole gap.** The writes of 2,000 chunks took all 12 disk threads, which then waited for the one that verified. A hub's own update, its relay's inputs and its state file
-queued behind them. Shards now have two threads and a queue of their own. During the intake, any other call of the disk took a median of 376 to 404 ms, and now 0.2 ms. The intake itself fell from 2.75 to 2.55 s (three runs each).
+queued behind them. Shards got a queue of their own, with two threads ([now one](intake-waits.md)). During the intake, any other call of the disk took a median of 376 to 404 ms, and now 0.2 ms. The intake itself fell from 2.75 to 2.55 s (three runs each).
 
 ## Passes of each box
 Milliseconds for 20M values, on the same VM: encoding an update 330, of which rounding is about 85, entropy coding 75 and the checksum 55; verifying a vector 65; decoding and adding a delta 120; hashing the model 92.
