@@ -250,3 +250,6 @@ A model that wrote none of these changes read them. The figures are simulated. C
 
 The running sums, the addition in place, the merged heartbeat responses and `upgrade/` were read for a lost, doubled or miscounted item, and none was found. Each running sum still
 meets the checksum of its terms. A merged response can drop a promise or a vote but add none, and its `latest_vote` is the highest of a superset of the promisers.
+
+`test_retention_keeps_pins_multiples_and_all_records` expected 11 updates in round 7, and failed once when the first rounds closed at their timeout; all 154 updates were committed.
+It now requires each of them exactly once in the kept records, which a separate review found stricter. As that review proposed, it also pins no multiple of `keep_every`.

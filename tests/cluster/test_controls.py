@@ -202,8 +202,17 @@ def test_retention_keeps_pins_multiples_and_all_records(create_workload):
     workload = create_workload(peer_count=11, keep_rounds=4, keep_every=5)
     fleet, client = workload.fleet, workload.fleet.clients[workload.fleet.names[0]]
     pinned_round = workload.run_rounds(2)
+    if pinned_round % 5 == 0:  # Rounds have closed at their timeout, and keep_every would keep this one.
+        pinned_round -= 1
     commit(fleet, "model", "pin", pinned_round)
     workload.run_rounds(12)
+    wait_until(
+        lambda: all(
+            fleet.clients[fleet.names[1]].get_update_status(update_id).state == "committed"
+            for update_id in workload.acknowledged
+        ),
+        "every update is committed",
+    )
 
     def has_only_retained_rounds():
         latest_round = workload.wait_for_round(0, *fleet.names)
@@ -214,7 +223,9 @@ def test_retention_keeps_pins_multiples_and_all_records(create_workload):
     wait_until(has_only_retained_rounds, "the other models and symbols are deleted")
     views = parse_lines(run_through_peer(fleet, fleet.names[1], "rounds", "--first-round", 0, "--json"))
     assert [view["round"] for view in views[:14]] == list(range(14))
-    assert len(views[7]["updates"]) == 11
+    included_ids = [update["update_id"] for view in views for update in view["updates"]]
+    assert sorted(included_ids) == sorted(workload.acknowledged)
+    assert len(included_ids) == 14 * 11
     assert client.get_model_file(pinned_round) and client.get_model_file(5)
     assert run_through_peer(fleet, fleet.names[0], "audit").returncode == 0
     assert_refused(
