@@ -17,7 +17,7 @@ So the worker count set the duration, and no single test did, except the open sc
 xfails and cannot fail CI, so they moved to `make test-open-scenarios`.
 
 Two runs of the new `.ci/run`, each in a clean clone with its installation, took 877 s (`dca4441`, with 9 and 16 workers) and 994 s (`e700194`).
-Other work used up to half of the 32 cores during both, so they are upper bounds. At `77c45878`, with 1,779 simulation tests and a nearly idle machine, it took 913 s, of which the simulation part took 855 s.
+Other work used up to half of the 32 cores during both, so they are upper bounds. At `77c45878`, with 1,779 simulation tests and a nearly idle machine, it took 913 s, of which the simulation part took 855 s. With `tests/durations.txt` refreshed from that run, it took 860 s on an idle machine.
 
 ## Scheduling
 

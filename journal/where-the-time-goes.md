@@ -43,7 +43,7 @@ Rounds 1 and 2 took 28.6 and 27.7 s. Round 8 (26.4 s) was profiled. In round 9 (
 | site batch encoded | 300 | 6.8 | 10.0 | 17.5 | 1.19 | 97% | 3% | 0% | 0% | 0% | its check | late start 96% | 500 Mbit/s 73%, 100 Mbit/s 21% |
 | uploaded to the hubs | 300 | 10.7 | 12.7 | 17.9 | 3.32 | 7% | 0% | 3% | 42% | 48% | the hubs | late start 70%, link 25% | 500 Mbit/s 45%, 15 Mbit/s 23%, 10 Mbit/s 17% |
 | reduction started | 19 | 18.2 | 18.2 | 18.3 | 13.15 | 43% | 3% | 3% | 10% | 42% | the last batch, the round's check | waiting 50%, more work 30% | 500 Mbit/s 100% |
-| shard reduced | 19 | 19.6 | 19.8 | 20.6 | 1.36 | 100% | 0% | 0% | 0% | 0% | former hubs, other groups | more work 90% | 500 Mbit/s 100%, node103 20%, node15 20% |
+| shard reduced | 19 | 19.6 | 19.8 | 20.6 | 1.36 | 100% | 0% | 0% | 0% | 0% | former hubs, other groups | more work 90% | 500 Mbit/s 100%, machine 103 20%, machine 15 20% |
 | delta announced | 4000 | 20.6 | 20.6 | 20.7 | 16.38 | 2% | 0% | 2% | 6% | 88% | the batches, the reduction | waiting 32%, late start 26%, link 20% | 100 Mbit/s 48%, 500 Mbit/s 33% |
 | delta downloaded | 4000 | 23.9 | 24.7 | 27.3 | 3.28 | 18% | 52% | 0% | 14% | 16% | the peers upstream | waiting 59%, busy machine 24% | 500 Mbit/s 42%, 100 Mbit/s 38% |
 | model rebuilt | 4000 | 24.3 | 25.1 | 28.4 | 0.36 | 33% | 67% | 0% | 0% | 0% | worker threads | late start 95% | 500 Mbit/s 48%, 100 Mbit/s 37% |
@@ -176,8 +176,8 @@ So 86 updates of round 18, all from those six, had no recorded hand-in. There wa
 | site batch complete | 299 | 5.4 | 8.6 | 16.1 | 1.03 | 62% | 16% | 1% | 2% | 19% | the site's boxes and relays | late start 69% | 500 Mbit/s 52%, 100 Mbit/s 39% |
 | site batch encoded | 299 | 6.0 | 9.7 | 16.2 | 0.76 | 85% | 12% | 0% | 1% | 2% | its check | late start 98% | 500 Mbit/s 49%, 100 Mbit/s 39% |
 | uploaded to the hubs | 299 | 11.6 | 14.4 | 19.9 | 4.56 | 8% | 1% | 0% | 30% | 61% | the hubs | late start 44%, waiting 43% | 15 Mbit/s 37%, 10 Mbit/s 27%, 500 Mbit/s 18%, 100 Mbit/s 18% |
-| reduction started | 19 | 20.0 | 20.0 | 20.0 | 13.92 | 33% | 5% | 0% | 9% | 52% | the last batch, the round's check | late start 50%, waiting 30% | 500 Mbit/s 100%, node107 20%, node97 20% |
-| shard reduced | 19 | 20.1 | 20.2 | 20.4 | 0.09 | 94% | 1% | 0% | 1% | 4% | former hubs, other groups | waiting 60%, more work 30% | 500 Mbit/s 100%, node107 20% |
+| reduction started | 19 | 20.0 | 20.0 | 20.0 | 13.92 | 33% | 5% | 0% | 9% | 52% | the last batch, the round's check | late start 50%, waiting 30% | 500 Mbit/s 100%, machine 107 20%, machine 97 20% |
+| shard reduced | 19 | 20.1 | 20.2 | 20.4 | 0.09 | 94% | 1% | 0% | 1% | 4% | former hubs, other groups | waiting 60%, more work 30% | 500 Mbit/s 100%, machine 107 20% |
 | delta announced | 4000 | 20.5 | 20.5 | 21.0 | 14.36 | 3% | 1% | 0% | 7% | 89% | the batches, the reduction | late start 36%, waiting 31%, link 26% | 100 Mbit/s 42%, 500 Mbit/s 33%, 15 Mbit/s 19% |
 | delta downloaded | 4000 | 22.5 | 23.7 | 27.2 | 1.98 | 13% | 28% | 0% | 29% | 30% | the peers upstream | waiting 57%, link 21%, slower machine 21% | 500 Mbit/s 41%, 100 Mbit/s 32%, 10 Mbit/s 21% |
 | model rebuilt | 4000 | 22.9 | 24.3 | 27.8 | 0.35 | 30% | 69% | 0% | 1% | 0% | worker threads | late start 94% | 500 Mbit/s 42%, 100 Mbit/s 36% |
@@ -235,8 +235,8 @@ In the round of 42.7 s, the disk of one VM also hung for over 32 s. Two live hub
 | site batch complete | 301 | 223.3 | 228.8 | 232.4 | 15.21 | 7% | 1% | 0% | 0% | 92% | the site's boxes and relays | waiting 67%, late start 27% | 500 Mbit/s 60%, 100 Mbit/s 40% |
 | site batch encoded | 301 | 224.1 | 229.6 | 233.3 | 0.79 | 88% | 5% | 0% | 2% | 5% | its check | late start 100% | 500 Mbit/s 57%, 100 Mbit/s 43% |
 | uploaded to the hubs | 301 | 225.9 | 230.4 | 233.8 | 1.95 | 6% | 0% | 0% | 76% | 18% | the hubs | late start 97% | 500 Mbit/s 57%, 100 Mbit/s 40% |
-| reduction started | 19 | 234.1 | 234.2 | 234.2 | 13.51 | 29% | 4% | 0% | 9% | 58% | the last batch, the round's check | waiting 50%, late start 50% | 500 Mbit/s 100%, node54 50%, node66 50% |
-| shard reduced | 19 | 234.2 | 234.4 | 234.6 | 0.11 | 80% | 2% | 0% | 0% | 17% | former hubs, other groups | waiting 100% | 500 Mbit/s 100%, node53 50%, node68 50% |
+| reduction started | 19 | 234.1 | 234.2 | 234.2 | 13.51 | 29% | 4% | 0% | 9% | 58% | the last batch, the round's check | waiting 50%, late start 50% | 500 Mbit/s 100%, machine 54 50%, machine 66 50% |
+| shard reduced | 19 | 234.2 | 234.4 | 234.6 | 0.11 | 80% | 2% | 0% | 0% | 17% | former hubs, other groups | waiting 100% | 500 Mbit/s 100%, machine 53 50%, machine 68 50% |
 | delta announced | 4000 | 235.2 | 235.2 | 235.7 | 16.24 | 2% | 0% | 0% | 6% | 91% | the batches, the reduction | waiting 38%, late start 36%, link 18% | 100 Mbit/s 38%, 500 Mbit/s 36%, 15 Mbit/s 16% |
 | delta downloaded | 4000 | 238.1 | 239.4 | 241.6 | 2.87 | 14% | 44% | 0% | 21% | 21% | the peers upstream | waiting 60%, slower machine 16% | 500 Mbit/s 50%, 100 Mbit/s 21%, 15 Mbit/s 15% |
 | model rebuilt | 4000 | 238.5 | 239.8 | 243.0 | 0.37 | 28% | 70% | 0% | 1% | 0% | worker threads | late start 94% | 500 Mbit/s 48%, 100 Mbit/s 28% |
