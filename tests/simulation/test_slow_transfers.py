@@ -183,3 +183,24 @@ def test_peer_catches_up_although_a_ledger_page_outlasts_the_failure_timeout(mon
         host.start()
 
         simulation.run_until(lambda: (host.get_status().round or 0) >= 5, 60, "the catch-up")
+
+
+@pytest.mark.xfail(
+    reason="an upload that waited for the end of an outage counts as a measurement of the uplink"
+)
+def test_outage_does_not_lengthen_the_timeout_of_later_uploads():
+    """The estimate is the time for which the next upload waits for a former hub whose disk hangs."""
+    with run_fleet((2, 3, 3), 1e6, training_time=0.5, seed=1) as simulation:
+        site = simulation.hosts[:2]
+        transfers = [host.peer.components.relay._transfers for host in site]
+        simulation.run_until(lambda: not any(item.upload_count for item in transfers), 60.0, "no upload")
+        simulation.run_until(lambda: any(item.upload_count for item in transfers), 60.0, "an upload")
+        cut_id = simulation.partition(site, simulation.hosts[2:5], simulation.hosts[5:])
+        simulation.run_for(80.0)
+        simulation.heal_partition(cut_id)
+        estimates = []
+        for _ in range(60):
+            simulation.run_for(0.5)
+            estimates += [item.estimate_wan_seconds() for item in transfers]
+
+    assert max(estimates) < 10  # The link needs 1 s.
