@@ -110,7 +110,9 @@ class GeneratedMonitor:
         close_time = max(arrival_time for arrival_time, _ in arrivals)
         inputs = SimpleNamespace(submitted_ids=tuple(ledger.roster.by_site), metrics=record.body.metrics)
         start_time = time.process_time()
-        timing = SimpleNamespace(ledger=ledger, commit_time=self._time, open_time=open_time)
+        timing = SimpleNamespace(
+            ledger=ledger, commit_time=self._time, open_time=open_time, outage_seconds=0.0
+        )
         recorder = RoundRecorder(timing, None, self._time)
         recorder.parent_accept_seconds = 1.0
         recorder.record_phase("collect", self._time + 1)

@@ -18,7 +18,6 @@ from hubfleet.aggregation.admission import Submit
 from hubfleet.aggregation.batching import group_inputs
 from hubfleet.aggregation.manifest import Manifest
 from hubfleet.consensus.messages import FLAG_BIT_COUNT, HeartbeatResponse, merge_responses
-from hubfleet.coordinator.round_content import INPUT_REPLICA_COUNT
 from hubfleet.ledger.record import Commit, EncodedRecord, ModelManifest, Update
 from hubfleet.overlay.plan import CandidateResult
 from hubfleet.storage.durable import encode_with_checksum
@@ -66,8 +65,8 @@ def measure_round(ledger, rng, measure):
                 script.round.on_submit(msgspec.msgpack.decode(message, type=Submit), script.now)
                 script.advance()
     with measure("coordinator: shard requests"):
-        for _ in range(INPUT_REPLICA_COUNT):
-            msgspec.msgpack.encode(next(iter(script.shard_requests.values())))
+        for request in script.shard_requests.values():
+            msgspec.msgpack.encode(request)
     script.return_shards()
     with measure("coordinator: proposal"):
         script.report_candidate({CandidateResult(ModelManifest.from_model(bytes(64))): roster.by_id})

@@ -100,7 +100,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Paused members blocked a site's only path](paused-members-block-the-only-path.md)
 - [Port probes skipped live names while two lookups hung](names-skipped-by-probes.md)
 - [Reads of old models delayed a slow site's catch-up](reads-delayed-a-catch-up.md)
-- [The neighbours of an importer with a slow port lag (reduced, still open)](slow-importer.md)
+- [The neighbours of an importer with a slow port lag](slow-importer.md)
 - [The peers of a slow site imported different rounds at once](site-imports-several-rounds.md)
 
 ## Transport and slow links
@@ -416,6 +416,8 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [What a round costs each peer](per-peer-protocol-cost.md)
 - [Encoded vectors, from the box to the hub](encoded-vectors.md)
 - [Summing rounded batches as they arrive](running-sums.md)
+- [CPU time, memory and writes of a box](cost-per-box.md)
+- [What an input costs a relay and a hub](relay-costs.md)
 - [Why acknowledgements and uploads wait](intake-waits.md)
 - [Does anything but the archive grow?](soak.md)
 - [Does the fleet learn as well as a central server?](learning.md)
@@ -439,6 +441,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Contradictions between the documents](document-contradictions.md)
 - [Independent promise check](promise-check.md)
 - [The promise check of the controls and the compact precision](check-of-the-controls.md)
+- [The promise check of release 0.4.0](check-of-release-0-4.md)
 - [Independent test of declared kinds and the bound on updates](independent-test-of-declared-kinds.md)
 - [Independent test of founding, `start` and moves](independent-test-of-founding.md)
 - [Independent test of slow uploads, repairs, read errors and `--acknowledgement`](independent-test-of-copies-and-disks.md)
@@ -461,7 +464,9 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [The lowest dependency versions](lowest-dependency-versions.md)
 - [The new round on 4,000 real peers](round-of-4000-peers.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Release 0.4.0 on separate machines](release-on-4000-peers.md)
 - [From the announcement to the next hand-in](after-the-announcement.md)
+- [From the announcement to the commit](record-template.md)
 - [The simulator](simulator.md)
 - [The table of scenarios](scenario-table.md)
 - [The testbed](testbed.md)

@@ -41,3 +41,8 @@ A path that stalls for 25 s, as on the only neighbour's damaged file, gives way 
 After a partition of 4,000 real peers had healed, one peer that was no hub accepted 963 connections and sent 9,918 messages. The likely cause, from reading the code:
 each returning peer looks up the outcome of its pending update, and every search began at the first archive replica. Searches now start at different replicas,
 those with fast uplinks first. That divides the burst by at most five, and has not been measured at that size. Each peer still fetches the record itself, not once for its site.
+
+## A loop while the path was pending
+A simulated site of 12 peers on 400 kbit/s ended in a livelock of chunk requests. A peer that heard no quorum dropped its download of an old delta, and had no other target while its request for the path was unanswered.
+Without a download, it followed its site's import of the same delta, and dropped that again. Each turn freed the pacer and sent new requests. Without another target, it now continues its site's import (`test_target_selection.py`).
+My first fix kept any download. That of a candidate delta has no record, and ended a simulated peer with an assertion.

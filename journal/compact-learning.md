@@ -27,6 +27,17 @@ Real peers of dbdc43e8 on processor cores: three stages, 150 rounds, about 30 mi
 The runs level off as their learning rate reaches zero. Every compact round had rounded tensors, no update was clipped or rejected, and both precisions included 1,319 updates with faults.
 The six runs with momentum were stopped at about round 50 to free their cores, and gave no result. Coarser steps, the noise floor and `--device cuda` have not been run at this length.
 
+## The language model on six seeds
+The dither's random source changed after those runs, so the language task ran again at `ba4e948a`. Seed 1 in `exact` gave the same score as before, to four digits.
+
+| `compact` minus `exact`, points, seeds 1 to 6 | | mean |
+| --- | --- | --- |
+| The earlier dither (seeds 4 to 6 at `c853500a`) | -0.11, -0.02, +0.05, **-0.301**, -0.24, -0.09 | -0.12 |
+| The dither from a table | **-0.38**, -0.04, -0.11, -0.20, -0.23, +0.03 | -0.16 |
+
+**`compact` costs this model about 0.15 points, and one seed in six misses 0.3 with either dither.** The first three seeds had hidden that. Finer steps were not tried, and the other tasks were not run again.
+I first suspected the new dither. In 400 roundings of one vector of 5,000 to 200,000 values, its variance was within 0.1% of the expected one, and that of their mean within 1.4% of independent errors.
+
 ## Results of the shortened protocol
 The peers ran 14beb423 for the built-in task, and bb004df9 for the others.
 

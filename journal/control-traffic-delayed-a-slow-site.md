@@ -35,3 +35,5 @@ None was kept. The figures are the longest lags of the real case, on a loaded ma
 
 A download with a single importer takes 23 to 34 s instead of 19. A request then takes about as long as the step of 6.7 s after which the next peer imports too,
 and the traces of the longest lags show up to five importers at once.
+
+[Fewer gateways](saturated-uplink-delays-downloads.md#gateways-in-proportion-to-the-rate) were kept later. With them, the simulated case meets P4 in the compact precision, and still misses it in the exact one.

@@ -11,3 +11,11 @@
 - **What failed.** A later close while most updates are missing. Those two seeds then included 7 updates, and a fourth failover left its round empty.
 - **Still open.** Readers see only their neighbours, so a hub can still die with one chunk unexported. The updates are then included a round late. No promise is broken.
 - **Tests.** `tests/unit/core/test_chunk_order.py`, and that row in `tests/simulation/test_scenario_seeds.py`.
+
+## First copies before repeats
+Seed 9 failed again after changes of timing, with 2 updates. In its 5.6 s, the hub sent 98 chunks to 6 readers, and still not all 60 of its shard: a reader knows only what its own neighbours have.
+The hub knows which chunks have left it. While any has not, it answers "busy" to another site's request for a repeat, unless fewer than 2 of its replies are in a send queue.
+So its uplink never idles, and a reply that is stuck for a second no longer counts. A neighbour in the hub's site is never declined, and its copy counts as exported.
+
+Seeds 0 to 7 and 9 now include all 14 updates, after 514 to 517 s (simulated). Seed 9 is required again.
+**Not built:** a faster resend. The new hub needs 45 s for 14 shards, and 29 s were left.

@@ -41,9 +41,11 @@ The shared run also failed `availability` once: a peer needed 40 s for five star
 - Each restart through the old command line repeated the check. The proof's file now names the last release that has started, which saves one of three starts.
   A flag for the highest proof did not suffice: a box that lacked a later patch release fell back to the first one.
 - Three quarters of the members can lack the only dialable one, which stopped the fleet. The command now also needs most dialable members.
-- The search for a release that opens a newer store started an uncommitted one while the right one was being reinstalled. It now runs only if the proof is lost as well.
+- The search for a release that opens a newer store started an uncommitted one while the right one was being reinstalled. Running it only if the proof was lost as well left the same bug for that double fault.
+  It now considers only releases with a marker file, which the old release writes just before the switch. A second copy of the proof would need a repair rule, and the
+  release in the state file would freeze a part of that format. A box that loses the proof and the marker exits until its release is started by hand.
 - One hung check held `members` for 120 s.
 - A lost majority without the survivors' release was never suspended. The order's recovery generation now does that.
 - Nor was one that alone had the release. An unsigned generation in the preamble would let one stolen box suspend the fleet, so `recover` signs an order for release 0.0.0.
 
-The model has neither this suspension nor a deleted release. Simulation tests cover both.
+spec/ checks this suspension and a deleted release. It also shows that the suspension depends on the staging check: a lost majority that lacks a release of its own epoch never hears of the recovery.

@@ -13,6 +13,10 @@ Simulated: `python -m benchmarks.failover --fault grey --peers 400 --max-site-si
 | The same | 95% | 22.4, 23.7, 18.6, 20.8 | 0 |
 
 So the worst cost at 400 peers is 6.4 s, and nothing was changed. In the round of 30.1 s the starved hub was replaced before the opening, and the close came 9 s after it.
-The likely cause is that a round waits a request timeout beyond the stated upload, also if only stragglers are in transit. Real processes have not been run at this size.
+The likely cause is that a round waits a request timeout beyond the stated upload, also if only stragglers are in transit. 
+**A failover renewed that wait.** 400 real peers on separate machines lost 9.4 s in one run. The starved hub was replaced 5 s after the opening, and the round then waited 4 s more for three flapping sites.
+If only stragglers are in transit, their timeout now counts from the flush, and a new plan leaves them one heartbeat and an upload.
+In the simulator, a hub that fails while a round waits for one slow box cost 4.7 s, and now costs under 3 s. The benchmark above gives the same rounds with and without the change.
+[A second run on separate machines](release-on-4000-peers.md#grey-failures-on-400-peers), after that change, lost 10.6 s.
 
 **The exact precision's latency** needed no change either. The simulated 24 peers have a p99 of 97 s, of which the links need 85 s. A real run gave 100.7 s, where an earlier one had 123 s. The difference was not traced.

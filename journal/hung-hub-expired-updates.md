@@ -14,3 +14,6 @@ With that work exempt from the hang, nothing expires. A real peer has 12 threads
 **Cost.** A shard or an update may be sent twice after a pause of a link or a disk.
 
 **Tests.** `test_hung_hub.py`.
+
+**A later failure.** After changes of timing, both tests had updates with a staleness of 3. The sender's timeout began only with the next commit, which the hung hub had delayed by 5 to 11 s, and three short rounds then passed.
+A relay now reports an overdue disk operation with a count of its own, and the timeout runs from that report. A refusal at once was not tried: it would move copies off every disk that is merely slow.

@@ -26,8 +26,9 @@ Each was reproduced in the simulator, and not on real processes.
 **A change could strand the fleet.** A site behind NAT was declared dialable, and then the last really dialable one outbound-only. Both committed, and after a restart
 no site reached another, so no command could correct the roster. Removing that site is the same case. Now a change that takes a dialable member from a fleet with outbound-only
 sites needs evidence for one member that stays dialable at its address: a fresh handshake from the peer that runs the command, or that peer's own dial-back status.
-A field in `PreparationState` was the alternative, but it changes the wire format and the messages of every fleet. Two cases are not checked: a new address, which need not
-work before the box has moved, and a roster that declares no outbound-only site.
+A field in `PreparationState` was the alternative, but it changes the wire format and the messages of every fleet. A roster that declares no outbound-only site is not checked.
+A wrong new address for the only dialable box stranded the fleet in the same way, so a change that leaves no dialable member at its address now needs a handshake at a new one.
+Checking every address change was rejected: a site whose public address has changed must be corrected in steps, and the first step would be refused for the addresses that are still wrong.
 
 **`rounds` missed two kinds of outage,** of 900 s in the tests. If it began after a round's votes, the record was already fixed, and `accept` counted from the repeated proposal.
 If the first coordinator after it was replaced, the second took the first's estimate of the parent's commit for a measurement. One test detects both: a peer has loaded

@@ -39,6 +39,7 @@ The same links and limits, with the precision as the only change. One run each.
 | row | exact | compact |
 | --- | --- | --- |
 | Links at 100%, 70% and 50% of the needed rate: throughput, for a limit of 0.8 | 0.8, 0.67 and 0.69 | 1.0, 1.4 and 2.0. The first two are now required |
+| Client loops at 100% of the needed rate | Under 0.8 | 1.02, now required |
 | Hubs that receive only heartbeats | 2 late updates | None, but the round times are the same, so that is probably the draw |
 | `dissemination_outages`, real processes | Over 60 s in some runs | Passes. The longest inclusion took 9.3 s |
 | `slow_upload_outages`, real processes | Over 60 s in some runs | 6.1 s. The scenario ends with an error, since no upload misses a round, so it cannot be required |
@@ -46,4 +47,10 @@ The same links and limits, with the precision as the only change. One run each.
 
 The rows about restarts, handshakes and the only path move no model bytes, and were not run.
 
-**Open.** `compact/F3-two-sites-lose-power` failed on 1 of 6 seeds, and passed that seed on a later commit. Rounds of 3 s do not wait for a returning site, whose upload takes 4 s and starts 4.5 s after its return.
+## A returning site used its uplink three times
+`compact/F3-two-sites-lose-power` left two updates pending on 1 of 6 seeds. I had blamed rounds that do not wait for a returning site. A trace of the offers showed a race: one box offered its update 35 ms after the power returned,
+before its neighbour listened. So it copied the whole update to another site, and each box uploaded a batch of its own. The site's updates took 22 s to leave it.
+A peer without a link in its site now sends no vector for half a heartbeat after its start, as a catch-up already waits. Boxes that boot further apart still bypass each other.
+
+## An outage counted as a measurement
+The time of an upload that had waited for the end of a partition became the estimate of the uplink, and so the timeout of the next upload. An upload with a failed request no longer measures anything.

@@ -51,6 +51,7 @@ from behind NAT that has missed its keepalives is now no route, which gives 5.3 
 1 of 3 simulated runs: they were still scanning for the last dialable one. A survey that misses such a member now waits until the
 scan has run for 16 heartbeats, and asks again. The first survey after a partition of 9 peers takes 25 s without NAT, 38 s with
 it, and 63 s with this wait. The wait ends about 45 s after the loss of the quorum.
+It stays for small fleets too. A scan takes 8 heartbeats at any size, so the only saving is the second scan, which is the margin against removing a running peer.
 
 ## Rounds on real processes
 
@@ -74,3 +75,11 @@ A round's data needs no forwarding: uploads go to dialable hubs, and models retu
   member of the first roster had been removed or readdressed. The fleet dials any other peer in that state. No protocol can reach
   this one, so the manual states the condition. The simulated operator now keeps one such address, and a hop from behind NAT counts
   as connected only if the box knows the address.
+
+## A recovery whose survivors are all outbound-only
+**Problem.** Random seed 1720000339 (`--peers 5:12`, at `28a93fa1`) lost every dialable site, and recovered through the one box behind NAT. The lost majority returned and committed 15 rounds of its own.
+It is suspended at its first contact with a survivor, but only the lost peers dialled, and they cannot dial such a survivor. They do not know the peers that were added later.
+
+**Decision.** The survivors of such a recovery dial the lost dialable peers, one every 2 heartbeats, and each again 10 minutes after a handshake. The admission already sends the recovery to any removed peer.
+This has no end, since a lost site can return at any time. It costs a survivor one failed connection attempt per 4 s. Dialling after every recovery was rejected: it would add that traffic where the lost peers find a survivor by themselves.
+`spec/epochs.pml` already allows any contact between two peers. `test_lost_majority_is_suspended_although_it_can_dial_no_survivor` fails without the dials.

@@ -18,3 +18,10 @@
   The candidates are its overlay neighbours in the site. The site's tree could list only cut-off peers, and skip a reachable one that had just restarted (seed 920001346).
 - **One site.** `init` and `members` refuse it. A recovery must not be refused, so it resets the setting and says so.
 - **Tests.** `tests/simulation/test_remote_acknowledgement.py`, and the simulator's `destroy_site`, `change_acknowledgement` and `remote copy` checker.
+
+## A cut-off owner tried the other sites twice
+A random seed found an update that had one copy for over 10 heartbeats. The owner copies it within its site only once every remote candidate has failed, and it evaluated that before the probes that showed it.
+It now does so after them too. From the cut to the second disk, that takes 8 to 9 heartbeats instead of 14 (simulated). `test_owner_in_a_cut_off_site_gets_a_second_disk_there_in_time` covers it.
+
+A second seed had the same effect with `site`. With every candidate suspected, the owner fell back to its neighbours, and always to the first, whose disk had failed. The other had timed out in an earlier cut.
+A neighbour that has just failed now comes last there (`test_routes.py`).

@@ -253,3 +253,74 @@ meets the checksum of its terms. A merged response can drop a promise or a vote 
 
 `test_retention_keeps_pins_multiples_and_all_records` expected 11 updates in round 7, and failed once when the first rounds closed at their timeout; all 154 updates were committed.
 It now requires each of them exactly once in the kept records, which a separate review found stricter. As that review proposed, it also pins no multiple of `keep_every`.
+
+## Changes after c853500a
+
+The modified and deleted lines up to d17a463c were read in the same way. No change was found to hide a wrong model, a fork, or a lost round or update.
+No passing case got a mark. The verdicts are from reading, unless a run is named.
+
+| check | change | verdict |
+| --- | --- | --- |
+| `test_defect_is_found` (b37c4ec5) | One of 12 seeds must expose each planted defect, instead of one of 4 | **Weakened:** seeds were added so that it passes. The reason is true. At 5abea76a, 5 of the first 10 seeds expose the first defect, one of them among the old 4, and 6 of 7 expose the second. A scripted recovery of a minority under the same checker exposes both on 6 of 6 seeds, and has replaced the search |
+| `stable_model_delay` in the promise check (e26a34c1) | 40 s instead of 10 s after delayed fsyncs | **Weakened, and restored** by 0d65e8a5, which changes the product. The checker is that of c853500a again |
+| `sum_outages*` (ef8a2148) | An inclusion limit of 90 s instead of 60 s, while the scenarios were new | Holds. They hang disks, for which 90 s was already the stated limit. It also covers their kills, pauses and partitions, which other scenarios hold to 60 s |
+| `test_slow_disk_skips_rounds…` (0d65e8a5) | The small model must now publish every round, and a model of 1.6 MB must skip | Follows the new rule, and is stricter: it requires the interval to within 2% |
+| `test_recovered_fleet_keeps_its_expiry_window_and_halt` (f2a49931) | The owner of the stored update submits a round later | The test was wrong, since a round waits for one update per peer. Each update still has an exact round. It no longer has two updates of one peer in one round |
+| `test_update_that_is_being_rejected_as_lost…` (628eea3d) | Votes for a rejection are held for 1 s | As strict. It still asserts that the key is open when it submits |
+| `test_stored_record_of_another_branch…` (67068bbf) | The power fails only once the end of a fence is durable | A precondition, limited to 1 s. A restart keeps a stored fence, so the earlier set-up could leave no quorum |
+| `test_reimaged_majority_does_not_found…` (4e88ddbc) | `start` runs once the intact peer hears another | A precondition for the same message. `start` is no longer tried while that peer's store opens |
+| `upgrade_faults` (ca7e7ef2) | Only members count as peers with an `upgrade_error` | Holds. A removed peer gets no release. The set of members is still exact |
+| The promise check's status of release 0.3.0 | A freeze is no fence | Holds. It applies only to a status without `suspension_reason` |
+| A fault's catch-up time on separate machines (8ea15f7f) | An outage after the fault's end no longer resets it | It can only lower that figure, and is right: the later outage is another fault. The verdict on P4 does not read it. It has no test |
+| The simulator scales the rate per gateway (1c70ff0b) | It divides it by `byte_scale`, like the roster's rates | Holds. A scaled site would otherwise have fewer gateways, and less control traffic, than a real one |
+| `TERM_COUNT` in `test_running_sum.py` (d536e8c9) | 18 instead of 12 | As strict. Up to 11 terms now wait in memory. All 23 cases also pass with 12 |
+| `test_scenario_that_needs_central_control…` (397847fa) | `f2-sites-1000` instead of `f3-sites-1000` | Holds. Separate machines now support the latter |
+| `test_site_with_a_saturated_uplink_and_a_fast_downlink…` | The old case must pass, and a new one without stated rates is expected to fail | Stricter. The new case is a known issue |
+| `spec/upgrade.pml` (d9eb1079) | A peer exits if the release of its store is missing | Holds. Only the new configuration can delete a release, and only it has two boxes instead of three |
+| `succeed_coordinator`, `test_reduction.py`, `test_running_sums.py`, `plant_rounding`, and the callers of `apply_delta` | New signatures, and the inputs come from the template | The same assertions. `apply_delta` calls the same kernels |
+| `test_controls.py`, `test_update_limits.py`, `test_local_disk.py`, `test_paused_fleet…`, and six marks that are gone | More assertions, or no mark | Stricter |
+
+### The source of that range
+
+| question | result |
+| --- | --- |
+| Is the proposal's patch bounded? | **It was not.** No template has a signed change, and every heartbeat on every link has the patch. See the next table. Since d17a463c such a record has no patch |
+| Can a wrong vector pass the float32 projection? | With normal values, no error above 1.001 tolerances passed. With values of the weights' signs, up to 3.0 did, and with one dominant value up to 8.7, which is 1e-6 of the cell's magnitude. Every correct vector passed. 12 vectors of each kind, on 4 OpenBLAS kernels |
+| Do the results depend on the processor? | The encoding, the checksum's cells and the running sum of 60 chunks had the same bits with the kernels for Nehalem, Sandy Bridge, Haswell and Skylake-X. The variances differed, and came from BLAS before too. No other architecture was tried |
+| What do wrong clocks cost after a restart of every peer? | One empty round, with 3 of 5 clocks 560 s ahead. The next round had every update. Offsets of 300 s and -400 s cost nothing. Simulated, one seed |
+| Does `cancel_overdue_requests` affect only the replaced candidate delta? | No. It also cancels the requests of a catch-up, and that download then never asks their sources again. In 4 simulated runs with a single source, the peer still caught up 2 to 7 s after its link recovered. Unchanged |
+
+Simulated, 18 peers in 6 sites, one seed, with a change of every site's config. The configs of the last three rows exceed the command's limit per site, and stand for those of more sites.
+
+| links | patch | seconds until the change is confirmed, with the patch | without it |
+| --- | --- | --- | --- |
+| 1 Mbit/s | 14 KB | 4.0 | 5.0 |
+| 256 kbit/s | 14 KB | 12.5 | 10.0 |
+| 1 Mbit/s | 66 KB | 43 | 14.5 |
+| 1 Mbit/s | 191 KB | 73 | 36 |
+| 256 kbit/s | About 40 KB | Not within 90 s | 24 |
+
+## Changes after d17a463c
+
+Each was read by a model that did not write it. None hides a wrong model, a fork, or a lost round or update.
+
+| check | change | verdict |
+| --- | --- | --- |
+| `test_defect_is_found` (3b41b7be) | The scripted recovery replaces the search over seeds | Stricter. Its one run must expose each defect with the same message, and must pass without one. All three cases pass |
+| `test_full_disk_acknowledges_nothing_and_recovers` (ba4e948a) | It waits up to 60 s for the end of `storage_error` | Holds. The failed run named the stable path, which the publisher retries once per heartbeat whatever the vote does. An error that only expires would last 1,200 s, and still fails |
+| The simulator's check of boxes in a lower epoch (f2a7ab51) | A box is exempt if no member knows it, and NAT keeps it from dialling every member that it knows | Narrower, and right: no packet can tell it of the recovery. The exemption reads only the roster and the topology. Both planted defects are still found |
+| `test_invalid_commands_change_nothing` (f2a7ab51) | One more refused command | Stricter |
+| `remote_acknowledgement` (0f2437c6) | It requires the archive's repair after each wipe | Holds. [It had destroyed every disk](check-of-release-0-4.md#three-mistakes-of-the-scenarios), which P2 does not cover |
+| `recover_fleet` and `fail_disks` of the promise check (0f2437c6) | A delta without its record is no held round, and a filled disk stays full | Hold. No limit changed |
+| `test_vector_codec.py`, `test_diagnosis.py` (5e0b243d) | Two new cases are expected to fail | Hold. No passing case got a mark |
+
+### The known issues against the marks
+
+Every row named an existing test with a mark. One marked test had no row, only an assumption: that of a `.pending-*` directory of release 0.2.4. It has one now.
+The 17 marked cases that need no real processes ran once with `--runxfail` at ba4e948a, and 12 failed. These 5 passed, and keep their marks, since no fix is known and one seed shows little:
+
+- `slow-site-stated-rate-true` with seed 3, and both rows `sweep-100-percent*`.
+- A site of 64 on a slow link with stated rates. Without them it fails.
+- `test_slow_site_catches_up_in_time_with_the_packet_overhead_of_control_traffic`.
+
+So no test currently shows the issue of the votes through a slow site, or that of the packet overhead. The manual no longer says that each test shows its bug.

@@ -43,6 +43,10 @@ All but the last two showed on 11 real peers in 6 sites, with a slow trainer, a 
   and would then have named nobody. It now counts rounds with updates and without a change.
 - `sites --last 288` held the event loop for 0.5 s, which is near the time after which a hub is replaced. It now runs in a worker thread.
 
+Later, on 6 real peers, a round waited 2.2 s for a box that had been stopped, and named another site. A failed box is no longer awaited at the close, so the
+report fell back on the last arrival. The coordinator now keeps the last set that it waited for. In the same trial, `sites` called every site of a paused fleet
+`lagging` and a site with a clipped box `healthy`, no command listed the pins of other sites, and `audit` counted the models that retention had deleted.
+
 ## Times with 300 sites
 
 Generated records behind the real routes, with a load average near 40 on 32 cores, 3 runs each: `status` 0.7 s, `sites` 0.7 s, `rounds` 1.2 s and

@@ -26,3 +26,20 @@ Simulated, 240 s, seed 0 unless stated. Each row adds to the one above. Cells ar
 
 **Not merged.** A peer that lagged once would answer heartbeats late for 30 s, and the effect of that on slow disks and overloaded fleets is unmeasured. The 12 peers on 400 kbit/s of the other test missed P4 with the first two changes,
 and in the exact precision also with a permanent throttle. Rounds of the default period were not run. `experiments/polled_links.patch` has the first two changes, for c054c603. The runs also made `ModelDisseminator.is_lagging` use the throttle's count.
+
+## Gateways in proportion to the rate
+A priority for control traffic cannot help where control traffic itself fills the link. That traffic is per link, and the links are per gateway: in rounds of 2 s, each gateway received up to 16 KB/s and sent 2.
+A site now has one gateway per 200 kbit/s of its slower stated direction, from 2 to 6. Sites from 1.2 Mbit/s are unchanged. Simulated, seed 0 unless stated; the longest lag, and the site's included updates:
+
+| case | 6 gateways | 2 gateways |
+| --- | --- | --- |
+| 6 peers, uplink of 128 kbit/s, exact | Over 60 s, 0 | 9 s, 12. Seed 1: 27.5 s, 0 |
+| The same, compact | Over 60 s, 0 | 30 s, 23 |
+| 12 peers on 400 kbit/s, 20 s per model, compact | A [livelock](catch-up-by-deltas.md#a-loop-while-the-path-was-pending), 0 | 23 s, 261 |
+| The same, exact | Over 60 s, 0 | Over 60 s, 12 |
+
+It needs no state, and unlike the polled links it delays no vote. **Cost:** if both gateways stop, the site waits for its isolation timeout before other peers dial.
+The simulator showed that cost by mistake: it divides the stated rates by the model's scale, which left fast sites 2 gateways, and a box that returned alone took 49 to 59 s instead of 27 with a heartbeat of 8 s. It now scales the constant too.
+
+**Open.** A site without a stated rate keeps 6 gateways, and that case of the test is expected to fail. Even with 2, the uplink of 128 kbit/s stays full, and carries few updates.
+The simulated links have no queues, and the runs on real processes were not repeated. That with 3 boxes and the default timing probably has the other cause, a queue of uploads.

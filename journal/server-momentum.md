@@ -34,4 +34,21 @@ only the change rounded. The error is that of the final weights, over their tota
 | **0.9** | **0.5 sqrt(1 - 0.9^2) = 0.22** | 4.2 | 0.20 | 0.10 |
 | 0.9 | 0.5 (1 - 0.9) = 0.05 | 6.4 | 0.05 | 0.02 |
 
-The chosen step restores the error of the first row for one more bit. Its effect on a real task's loss was not measured.
+The chosen step restores the error of the first row for one more bit.
+
+## In the product
+
+`python -m benchmarks.learning.precision resnet --rounds 60 --seed S --settings '{"precision": "compact", "server_momentum": 0.9}'`: 9 real peers of b1ef7bad, three stages of
+the pretrained ResNet-18, one run each. The score is the mean test accuracy of the last 10 rounds, and the range is that of the last 20. Every run included all 540 updates, and clipped none.
+
+| precision | momentum | seed 1 | seed 2 |
+| --- | --- | --- | --- |
+| `compact` | 0 | 80.74 (79.2 to 81.2) | 84.49 (84.1 to 84.7) |
+| `compact` | 0.9 | 84.17 (81.8 to 85.7) | 85.74 (84.7 to 86.5) |
+| `exact` | 0.9 | 82.39 (80.6 to 84.5) | 86.43 (85.2 to 86.9) |
+
+Momentum gained 3.4 and 1.2 points, against the 4 outside the product. The boxes' learning rate decays to zero, but the momentum still moves the model, and its accuracy oscillates:
+seed 1 fell from 85.7 to 82.7 in its last 8 rounds. Rounding was the first suspect, but `exact` has the same fall. So evaluate and pin a round instead of serving the last one.
+
+With momentum, `compact` minus `exact` is +1.8 and -0.7 points, far outside the 0.3 without it. The signs differ, so this may be a divergence of two trajectories and no bias.
+Two seeds cannot show that, and no pair of `exact` runs measured the noise floor.

@@ -9,8 +9,12 @@
 | A late reply from the site no longer lowers the LAN's rate estimate. Kept | Seed 2 passes. Of 12 seeds, 11 fails |
 | An overdue source in the site no longer keeps an outdated download. Kept | Seed 11 passes, and seed 2 fails again |
 | No download asks a neighbour that is still sending an overdue reply. Not kept | That peer asks twice instead of four times, but the other neighbour misses P4 on seed 2 |
+| For 25 s after an overdue reply, the neighbour's offers count only if there is no other source, and its imports are not followed. Kept | Seeds 0 to 11 pass |
 
-**Open.** A verdict on a source should outlive the download, and `_find_site_target` should ignore the chunks of such a source. Seed 2 is marked as expected to fail.
+In the trace of seed 2, both neighbours followed the slow peer from round 4 to 5, 6 and on, and got no chunk for 50 s. Each download began without the verdict of the previous one,
+and each chunk that the slow peer advertised postponed their own import. The verdict now belongs to the transfer engine, and `AdvertExchange.list_sources` applies it for every reader.
+
+**Cost.** After a pause of a neighbour in mid-reply, one peer may import beside it for 25 s.
 
 ## Requests of an abandoned download
 

@@ -7,6 +7,12 @@
 2. What is the update latency of that fleet at the 300 s period, with 6 to 66 s of training?
 3. With 1 MB, does a round of 10,000 peers take at most 1.5 times that of 4,000, and does any role's cost grow faster than the square root of the fleet?
 
+For release 0.4.0, with the answers in [a file of their own](release-on-4000-peers.md):
+
+4. After the work on table 2's causes, what ends the collection now, and do more hubs shorten it? Only 300 sites load a hub as the target's fleet does.
+5. What are the release's figures for questions 1 to 3, also with stragglers, faults and a pin?
+6. What do grey failures cost the others among 400 real peers? That needs 13 machines.
+
 4 peers per core need 125 machines of 8 cores, which is the smallest cluster for the first two.
 
 ## Method

@@ -6,6 +6,7 @@ from promise_check import scenarios
 from promise_check.dtypes import INITIAL_TENSORS
 from promise_check.feature_scenarios import (
     archive,
+    close_rule,
     controls,
     data_path,
     destruction,
@@ -19,9 +20,11 @@ from promise_check.feature_scenarios import (
     recovery,
     restores,
     site_figures,
+    sums,
     trainers,
     updates,
     upgrade_faults,
+    upgrade_history,
     upgrades,
 )
 from promise_check.settings import Settings, create_large_settings
@@ -31,9 +34,18 @@ create_recovery_settings = partial(create_settings, has_recovery=True)
 create_control_settings = partial(create_settings, (3, 2, 2), has_controls=True, has_trainers=True)
 create_odd_settings = partial(Settings, has_statistic=True, is_started_by_scenario=True)
 
+
+def create_sum_settings(site_sizes: tuple[int, ...], parameter_count: int = 1_000_000, **fields) -> Settings:
+    return Settings(site_sizes, parameter_count, 3, 5, precision="compact", **fields)
+
+
 SCENARIOS = {
     "remove_expired": (operators.run_expired_removal, Settings(round_period=2)),  # The longest starts first.
     "upgrade": (restores.run_upgrade, Settings(starts_on_old_release=True, has_trainers=True)),
+    "upgrade_history": (
+        upgrade_history.run_upgrade_with_history,
+        Settings((4, 4, 3, 2), starts_on_old_release=True),
+    ),
     "fleet_upgrades": (upgrades.run_fleet_upgrades, Settings((4, 4, 2, 2), has_trainers=True)),
     "upgrade_faults": (
         upgrade_faults.run_upgrade_faults,
@@ -52,6 +64,7 @@ SCENARIOS = {
         upgrade_faults.run_unready_dialable_site,
         Settings((1, 2, 2, 2), nat_sites=("s1", "s2", "s3")),
     ),
+    "large_200": (scenarios.run_defining_failures, create_large_settings(200, 25_000, collect_timeout=10)),
     "large_upgrades": (upgrades.run_fleet_upgrades, create_large_settings(200, 25_000, collect_timeout=5)),
     "mistakes": (operators.run_mistakes, create_odd_settings((5, 3, 2, 1))),
     "mistakes_with_disks": (operators.run_mistakes, create_odd_settings((3, 3, 3), has_own_disks=True)),
@@ -86,6 +99,22 @@ SCENARIOS = {
         Settings((2, 2, 2, 1, 1, 1), 1_000_000, round_period=5, collect_timeout=8),
     ),
     "slow_upload_outages": (data_path.run_slow_upload_outages, Settings((3, 3, 3, 2), 300_000)),
+    "sum_outages": (
+        sums.run_sum_outages,
+        create_sum_settings((6, 5, 1, 1, 1), has_own_disks=True, inclusion_limit=90),
+    ),
+    "sum_outages_15_sites": (
+        sums.run_sum_outages,
+        create_sum_settings((6, 2, *[1] * 13), 600_000, has_own_disks=True, inclusion_limit=90),
+    ),
+    "sum_io_errors": (sums.run_io_errors, create_sum_settings((6, 5, 1, 1, 1))),
+    "fleet_io_errors": (sums.run_fleet_io_errors, create_sum_settings((5, 1, 1), 300_000)),
+    "close_rule": (close_rule.run_stragglers, Settings((6, 5, 4, 3, 2, 1), collect_timeout=30)),
+    "signing_keys": (controls.run_signing_keys, create_control_settings(nat_sites=("s2",))),
+    "second_delta": (
+        sums.run_second_deltas,
+        create_sum_settings((2, 2, 1, 1, 1, 1, 1), 2_000_000, has_trainers=True),
+    ),
     **scenarios.SCENARIOS,
     "recover_vote": (recovery.run_kept_vote, create_recovery_settings()),
     "recover_partition": (recovery.run_abandoned_majority, create_recovery_settings()),
@@ -138,6 +167,7 @@ SCENARIOS = {
     ),
     "nat_symbols": (destruction.run_symbols, Settings((4, 4, 3, 1), nat_sites=("s2", "s3"))),
     "nat_recover": (recovery.run_lost_stores, create_recovery_settings((3, 2, 1), nat_sites=("s0", "s1"))),
+    "nat_survivors": (nat.run_recovery_behind_nat, create_recovery_settings((3, 2, 2), nat_sites=("s0",))),
     "nat_controls": (controls.run_controls, create_control_settings(nat_sites=("s1", "s2"))),
     "site_figures": (
         site_figures.run_site_figures,

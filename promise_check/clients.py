@@ -43,6 +43,13 @@ async def wait_until(predicate: Callable[[], object], timeout: float) -> bool:
     return True
 
 
+def _convert_status(status: dict) -> dict:
+    """Release 0.3.0 has no `suspension_reason`, and reports the freeze of a recovery as a fence."""
+    if "suspension_reason" not in status and (status["fence_reason"] or "").startswith("frozen"):
+        return {**status, "fence_reason": None, "suspension_reason": status["fence_reason"]}
+    return status
+
+
 class Clients:
     def __init__(self, settings: Settings, recorder: Recorder, seed: int) -> None:
         self.settings, self.recorder, self.random = settings, recorder, random.Random(seed)
@@ -51,9 +58,11 @@ class Clients:
         self.statuses: dict[str, dict] = {}
         self.trainer_peers: set[str] = set()
         self.lost_peers: set[str] = set()  # A recovery may abandon what these report.
+        self.sends_base_record_hash = settings.has_recovery
         self.download_peers: set[str] = set()  # Their clients download each base round's model first.
         self.override_sample_count: Callable[[str, int], int | None] = lambda peer, base_round: None
         self.lateness: dict[str, int] = {}  # By peer: the rounds by which its updates' base rounds lag.
+        self.training_times: dict[str, float] = {}  # By peer: the seconds before each submission.
         self.statistics: dict[int, np.ndarray] = {}  # By round. Filled by the auditor.
         self.parameter_counts: dict[int, int] = {}  # By round. Filled by the auditor.
         self.replacement_round = 0  # The latest round of `model set`. Set by the auditor.
@@ -142,7 +151,7 @@ class Clients:
                 "" if previous is DOWN_STATUS else f"?min_round={self.get_round(peer) + 1}&wait={interval}"
             )
             code, body = await self.send_request(peer, f"status{query}", timeout=STATUS_TIMEOUT)
-            status = self.statuses[peer] = body if code == 200 else DOWN_STATUS
+            status = self.statuses[peer] = _convert_status(body) if code == 200 else DOWN_STATUS
             if any(status.get(field) != previous.get(field) for field in DOWN_STATUS):
                 kind = "lost_status" if peer in self.lost_peers else "status"
                 self.recorder.append(kind, peer=peer, **{field: status.get(field) for field in DOWN_STATUS})
@@ -173,17 +182,20 @@ class Clients:
                 code, _ = await self.send_request(peer, f"rounds/{number}/model")
                 if code != 200:
                     continue
-            query = ""
-            if self.settings.has_recovery:
+            record_hash = None
+            if self.settings.has_recovery or self.settings.starts_on_old_release:
                 code, body = await self.send_request(peer, f"rounds/{number}")
                 if code != 200:
                     continue
-                query = f"&base_record_hash={body['record_hash']}"
+                record_hash = body["record_hash"]
+            await asyncio.sleep(self.training_times.get(peer, 0))
+            if not self.is_submitting:
+                return
             base_round = number
             sample_count = self.override_sample_count(peer, base_round) or self.random.choice(SAMPLE_COUNTS)
             key = {"peer": peer, "base_round": base_round, "sample_count": sample_count}
             self.recorder.append("send", **key, rms=self._measure_delta(key))
-            while (answer := await self._post_update(key, query))[
+            while (answer := await self._post_update(key, record_hash))[
                 "code"
             ] in RETRY_CODES and self.is_submitting:
                 await asyncio.sleep(2 * self.settings.poll_interval)
@@ -193,7 +205,7 @@ class Clients:
             if answer["update_id"] in self.base_rounds:
                 unsettled_ids.append(answer["update_id"])
                 if self.random.random() < REPETITION_SHARE:
-                    await self._post_update(key, query)
+                    await self._post_update(key, record_hash)
 
     def _create_tensor_groups(self, key: dict) -> dict[str, Weights]:
         """Return the float32 deltas of an update, by the kind of tensor whose norm is limited."""
@@ -207,12 +219,14 @@ class Clients:
     def _measure_delta(self, key: dict) -> dict[str, float]:
         return {kind: compute_rms(group.values()) for kind, group in self._create_tensor_groups(key).items()}
 
-    async def _post_update(self, key: dict, query: str) -> dict:
+    async def _post_update(self, key: dict, record_hash: str | None) -> dict:
         start = time.monotonic()
         groups = self._create_tensor_groups(key)
         delta = groups["parameters"] | groups.get("statistics", {})
         delta |= {name: create_extra_delta(name, key) for name in self.settings.extra_tensors}
-        path = f"updates?base_round={key['base_round']}&sample_count={key['sample_count']}{query}"
+        path = f"updates?base_round={key['base_round']}&sample_count={key['sample_count']}"
+        if self.sends_base_record_hash:
+            path += f"&base_record_hash={record_hash}"
         if self.settings.is_observed:
             path += f"&metrics={quote(json.dumps(create_metrics(key['sample_count'])))}"
         code, body = await self.send_request(key["peer"], path, safetensors.numpy.save(delta))

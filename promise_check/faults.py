@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import re
 import shutil
 import signal
 import subprocess
@@ -18,6 +19,7 @@ from promise_check.liveness import BLACK_HOLE_FAULT
 from promise_check.network import LARGE_PACKET_MATCH, run_program
 
 DISK_BYTES = 700 << 20
+READ_CALLS, WRITE_CALLS, SYNC_CALLS = "pread64", "pwritev,pwritev2", "fsync,fdatasync"
 FENCE_WARNING = b'"message": "fenced: '
 
 
@@ -183,6 +185,17 @@ def mount_disk(fleet: Fleet, peer: str) -> None:
     run_program("mount", "-o", "loop,noatime", image, data_directory)
 
 
+async def _wait_for_storage_error(fleet: Fleet, peer: str, mode: str) -> bool:
+    """With `mode` "fill", also take the space that `peer` frees, in which it would go on voting without an error."""
+    for _ in range(90):
+        if await wait_until(lambda: fleet.clients.statuses[peer].get("storage_error"), 1):
+            return True
+        if mode == "fill":
+            command, directory = ["sh", "-c", "cat /dev/zero >> ballast-tail"], fleet.get_data_directory(peer)
+            await asyncio.to_thread(subprocess.run, command, cwd=directory, capture_output=True)
+    return False
+
+
 @contextlib.asynccontextmanager
 async def fail_disks(fleet: Fleet, peers: list[str], mode: str) -> AsyncIterator[None]:
     """Make the writes of `peers` hang (`mode` "hang") or fail for lack of space ("fill")."""
@@ -197,11 +210,8 @@ async def fail_disks(fleet: Fleet, peers: list[str], mode: str) -> AsyncIterator
                 await asyncio.to_thread(
                     subprocess.run, ["sh", "-c", script], cwd=directory, capture_output=True
                 )
-        statuses = fleet.clients.statuses
-        errors = [wait_until(lambda peer=peer: statuses[peer].get("storage_error"), 90) for peer in peers]
-        require_condition(
-            all(await asyncio.gather(*errors)), f"not all of {peers} reported storage_error in 90 s"
-        )
+        errors = await asyncio.gather(*(_wait_for_storage_error(fleet, peer, mode) for peer in peers))
+        require_condition(all(errors), f"not all of {peers} reported storage_error in 90 s")
         yield
     finally:
         for directory in directories:
@@ -220,14 +230,15 @@ def set_free_space(fleet: Fleet, peers: list[str], free_mib: int) -> None:
 
 
 @contextlib.asynccontextmanager
-async def delay_fsyncs(fleet: Fleet, peers: list[str], delay: float) -> AsyncIterator[None]:
-    """Add `delay` seconds to each fsync of `peers`, which still count as intact."""
-    calls = "fsync,fdatasync"
-    options = ["-f", "-qq", f"--trace={calls}", f"--inject={calls}:delay_enter={delay}s"]
-    paths = [fleet.get_peer_directory(peer) / "fsync.trace" for peer in peers]
+async def _inject_into_calls(
+    fleet: Fleet, peers: list[str], calls: str, injection: str, action: str
+) -> AsyncIterator[None]:
+    """Apply the `injection` of `strace` to the system calls `calls` of `peers`."""
+    options = ["-f", "-qq", "-s0", f"--trace={calls}", f"--inject={calls}:{injection}"]
+    paths = [fleet.get_peer_directory(peer) / "calls.trace" for peer in peers]
     tracers = []
     try:
-        with fleet.change_conditions(f"delay fsync by {delay} s", peers):
+        with fleet.change_conditions(action, peers):
             for path, process in zip(paths, fleet.find_processes(peers), strict=True):
                 path.write_text("")
                 tracers.append(
@@ -236,11 +247,27 @@ async def delay_fsyncs(fleet: Fleet, peers: list[str], delay: float) -> AsyncIte
                         stderr=subprocess.DEVNULL,
                     )
                 )
-        is_delayed = await wait_until(lambda: all("DELAYED" in path.read_text() for path in paths), 60)
-        require_condition(is_delayed, f"not all of {peers} had an fsync delayed in 60 s")
+        is_injected = await wait_until(
+            lambda: all(re.search("DELAYED|INJECTED", path.read_text()) for path in paths), 60
+        )
+        require_condition(is_injected, f"'{action}' did not affect all of {peers} in 60 s")
         yield
     finally:
         for tracer in tracers:
             tracer.terminate()
         for tracer in tracers:
             await asyncio.to_thread(tracer.wait, 30)
+
+
+def delay_fsyncs(fleet: Fleet, peers: list[str], delay: float) -> contextlib.AbstractAsyncContextManager:
+    """Add `delay` seconds to each fsync of `peers`, which still count as intact."""
+    return _inject_into_calls(fleet, peers, SYNC_CALLS, f"delay_enter={delay}s", f"delay fsync by {delay} s")
+
+
+def fail_calls(
+    fleet: Fleet, peers: list[str], calls: str, error: str, interval: int
+) -> contextlib.AbstractAsyncContextManager:
+    """Make every `interval`-th of `calls` in each thread of `peers` fail with `error`."""
+    fleet.impaired.update(peers)
+    injection = f"error={error}:when={interval}+{interval}"
+    return _inject_into_calls(fleet, peers, calls, injection, f"fail 1 in {interval} of {calls} with {error}")

@@ -72,6 +72,11 @@ class Fleet:
     def get_host(self, peer: str) -> str:
         return self.sites[peer] if self.settings.is_large else peer
 
+    def get_command(self, peer: str) -> list[str]:
+        """Return the operator's command. It is that of `--old-source` until `peer` is upgraded."""
+        is_old = self.settings.starts_on_old_release and peer in self.old_release_peers
+        return self.old_command if is_old else self.command
+
     def get_peer_directory(self, peer: str) -> Path:
         return self.directory / "fleet" / "peers" / peer
 
@@ -199,7 +204,7 @@ class Fleet:
         peer = self.random.choice(sorted(self.intact.intersection(self.clients.list_active_peers())))
         output = await asyncio.to_thread(
             run_program,
-            *self.command,
+            *self.get_command(peer),
             *arguments,
             f"--peer-directory={self.get_peer_directory(peer)}",
             f"--admin-directory={self.directory / 'fleet' / 'admin'}",
@@ -210,7 +215,7 @@ class Fleet:
 
     async def start_command(self, peer: str, *arguments: str) -> asyncio.subprocess.Process:
         return await asyncio.create_subprocess_exec(
-            *self.command,
+            *self.get_command(peer),
             *arguments,
             f"--peer-directory={self.get_peer_directory(peer)}",
             "--json",

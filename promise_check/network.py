@@ -132,6 +132,11 @@ class Network:
                 commands += f"\nfilter add dev {device} parent 1: protocol ip u32 match ip {field} {address} flowid 1:2"
             run_program(*prefix, "tc", "-batch", "-", input_text=commands)
 
+    def change_uplink_rate(self, host: str, rate_kbit: int) -> None:
+        """Change one direction of a link that `limit_rate` has shaped."""
+        command = f"tc class change dev eth0 parent 1: classid 1:1 htb rate {rate_kbit}kbit"
+        run_program(*self.get_command_prefix(host), *command.split())
+
     def remove_rate_limit(self, host: str) -> None:
         for prefix, device, _ in self._list_link_ends(host):
             run_program(*prefix, "tc", "qdisc", "delete", "dev", device, "root")

@@ -176,7 +176,7 @@ async def run_f1(fleet: Fleet) -> None:
 
 
 async def split_hubs(fleet: Fleet) -> dict:
-    status = await faults.find_role(fleet, "coordinator", 1)
+    status = await faults.find_role(fleet, "coordinator", 1, fleet.clients.latest_round + 1)
     hub_sites = [fleet.sites[hub] for hub in status["hubs"]]
     other_sites = sorted(set(fleet.sites.values()) - set(hub_sites))
     side = []

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from hubfleet.runtime.buffers import Buffer
+from hubfleet.storage.disk import BulkQueue
 from simulator.filesystem import FileSystem, make_os_error
 
 ResultT = TypeVar("ResultT")
@@ -86,7 +87,7 @@ class VirtualDisk:
         self._schedule_function(delay, function, future)
         return await future
 
-    async def run_bulk(self, function: Callable[[], ResultT]) -> ResultT:
+    async def run_bulk(self, function: Callable[[], ResultT], queue: BulkQueue) -> ResultT:
         return await self.run(function)
 
     def run_now(self, function: Callable[[], ResultT]) -> ResultT:

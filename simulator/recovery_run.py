@@ -144,10 +144,14 @@ class RecoveryRun:
         return command.result()
 
     def _check_other_hosts(self, members: list[Host]) -> None:
-        """A box that dials a member learns of its epoch, so it cannot go on in a lower one."""
+        """A box that dials a member, or that a member dials, learns of its epoch, so it cannot go on in a lower one."""
         self._settle()
         epoch = members[0].ledger.epoch
         for host in self._list_running():
-            is_connected = not set(self._list_members(host)).isdisjoint(members)
+            is_known = host.id in members[0].ledger.roster.all_by_id
+            is_connected = any(
+                member in members and (is_known or self._simulation.network.can_dial(host.id, member.id))
+                for member in self._list_members(host)
+            )
             if is_connected and host.ledger.epoch < epoch and host.get_status().is_voter:
                 self._checker.report_violation(f"{host} still votes in {host.ledger.epoch}, below {epoch}")

@@ -7,8 +7,10 @@ import logging
 from collections.abc import Awaitable, Callable, Iterable
 from contextlib import ExitStack, suppress
 from typing import Self, TextIO, TypeVar
+from unittest import mock
 
 from hubfleet.errors import HubfleetError, NotFoundError, PrunedError, UnavailableError
+from hubfleet.overlay import gateways
 from hubfleet.peer.peer import Peer
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.views import RoundView, UpdateView
@@ -52,6 +54,9 @@ class Simulation(Fleet):
     def __enter__(self) -> Self:
         gc.collect()  # Frees the previous simulation of this process.
         self._exit_stack.enter_context(capture_logs(self, self._log_level))
+        # The roster's rates are divided by byte_scale, and control traffic keeps its true size.
+        gateway_rate = gateways.GATEWAY_BYTES_PER_SECOND / self.config.byte_scale
+        self._exit_stack.enter_context(mock.patch.object(gateways, "GATEWAY_BYTES_PER_SECOND", gateway_rate))
         # A collection can report an unretrieved exception, so it must happen at reproducible points.
         if gc.isenabled():
             gc.disable()

@@ -13,6 +13,9 @@
 #ifndef HAS_DAMAGE
 #define HAS_DAMAGE 0 /* Peer 0 may lose its store, or only the file of its proof. */
 #endif
+#ifndef HAS_DELETION
+#define HAS_DELETION 0 /* Peer 0 may lose an installed release. */
+#endif
 #ifndef HAS_RECOVERY
 #define HAS_RECOVERY 0 /* The last peer may survive alone, and lock the others out. */
 #endif
@@ -34,6 +37,7 @@
 #define RECOVERY_UNDOES_UPGRADE 8
 #define LOCK_OUT_SPANS_RECOVERIES 9
 #define SENDER_IS_WITNESS 10
+#define SEARCH_IGNORES_MARKERS 11
 #ifndef MUTATION
 #define MUTATION NO_MUTATION
 #endif
@@ -49,12 +53,14 @@ byte ledger[PEER_COUNT]; /* The highest order in the durable ledger. */
 byte proof[PEER_COUNT], witness[PEER_COUNT], saved_proof[PEER_COUNT], saved_witness[PEER_COUNT];
 byte committed = 1;      /* Bit r: some ledger has had order r. */
 byte installed = 255 - 254 * HAS_LATE_INSTALLATION; /* On peer 0. */
+byte markers;            /* Bit r: peer 0 has the marker file of release r. */
 bool is_recovered, is_damaged;
-hidden byte i, j, pass, absent;
+hidden byte i, j, k, pass, absent;
 
 #define has(set, r) (((set) >> (r)) & 1)
 #define is_running(p) (running[p] != OFF)
 #define is_staged(p, r) (p != 0 || has(installed, r))
+#define has_marker(p, r) (p == 0 -> has(markers, r) : (r == store[p]))
 #define is_in_new_epoch(p) (is_recovered && p == SURVIVOR) /* Every order is of the first epoch. */
 #define is_locked_out(p, w) ((w == THIEF && p != 0) || (is_in_new_epoch(p) && w != SURVIVOR))
 
@@ -69,13 +75,23 @@ inline start_release(p, r) {
     running[p] = r; store[p] = r; proof[p] = saved_proof[p]; witness[p] = saved_witness[p]
 }
 
+inline write_marker(p, r) {
+    markers = (p == 0 && r -> markers | 1 << r : markers)
+}
+
 inline start(p) {
     if
     :: MUTATION == START_RUNS_NEWEST_RELEASE -> j = LAST_RELEASE
-    :: else -> j = (is_staged(p, saved_proof[p]) -> saved_proof[p] : 0)
+    :: else -> j = (is_staged(p, saved_proof[p]) -> saved_proof[p] : 0); write_marker(p, j)
     fi;
-    j = (store[p] > j && MUTATION != NO_SEARCH_FOR_NEWER_STORE -> store[p] : j);
-    start_release(p, j)
+    for (k : 1 .. LAST_RELEASE) {
+        j = (j < store[p] && store[p] <= k && is_staged(p, k) && MUTATION != NO_SEARCH_FOR_NEWER_STORE &&
+            (has_marker(p, k) || MUTATION == SEARCH_IGNORES_MARKERS) -> k : j)
+    }
+    if
+    :: store[p] > j && !is_staged(p, store[p]) /* The peer exits until its release is installed again. */
+    :: else -> start_release(p, j)
+    fi
 }
 
 /* No rule tells peers 0 and 1 apart as witnesses. */
@@ -97,7 +113,7 @@ inline switch_release(p) {
     save_proof(p);
     if
     :: proof[p] > running[p] && (is_staged(p, proof[p]) || MUTATION == SWITCH_WITHOUT_CHECK) ->
-        j = proof[p]; start_release(p, j)
+        j = proof[p]; write_marker(p, j); start_release(p, j)
     :: else
     fi
 }
@@ -154,7 +170,7 @@ active proctype fleet() {
     byte p, other, r;
     do
     :: atomic {
-        select (p : 0 .. 2); select (other : 0 .. 2); select (r : 1 .. LAST_RELEASE);
+        select (p : 0 .. (HAS_DELETION -> 1 : 2)); select (other : 0 .. 2); select (r : 1 .. LAST_RELEASE);
         if
         :: !is_running(p) -> d_step { start(p) }
         :: is_running(p) -> running[p] = OFF; proof[p] = 0; witness[p] = 0 /* A power cut. */
@@ -166,9 +182,10 @@ active proctype fleet() {
         :: is_running(p) -> d_step { save_proof(p) }
         :: is_running(p) -> d_step { switch_release(p) }
         :: HAS_LATE_INSTALLATION -> installed = installed | 1 << r
+        :: HAS_DELETION && !is_running(0) -> installed = installed & ~(1 << r)
         :: HAS_DAMAGE && !is_running(0) -> saved_proof[0] = 0; saved_witness[0] = 0; is_damaged = true
         :: HAS_DAMAGE && !is_running(0) ->
-            saved_proof[0] = 0; saved_witness[0] = 0; store[0] = 0; ledger[0] = 0; is_damaged = false
+            saved_proof[0] = 0; saved_witness[0] = 0; store[0] = 0; ledger[0] = 0; markers = 0; is_damaged = false
         :: HAS_RECOVERY && !is_recovered -> is_recovered = true
         :: HAS_RECOVERY && !is_recovered && r > ledger[SURVIVOR] -> /* A kept proposal. */
             is_recovered = true; ledger[SURVIVOR] = r; committed = committed | 1 << r

@@ -105,6 +105,8 @@ class History(msgspec.Struct):
     """For each round, the coordinator that each peer named when it reported the round before."""
     round_errors: list[RoundErrors] = []
     submissions: list[Submission] = []
+    slowed_fits: set[tuple[str, int]] = set()
+    """The peer and the base round of each fit that the scenario makes slow, or hang."""
     destroyed_copies: dict[str, list[tuple[str, float]]] = {}
     """For each update id, the peer and the time of each copy that a fault has destroyed."""
     members_after_round: dict[int, list[str]] = {}

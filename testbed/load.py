@@ -1,5 +1,6 @@
 """The two loads: API clients whose updates each have a coordinate, and the seeded in-process trainer."""
 
+import itertools
 import math
 import random
 import threading
@@ -46,7 +47,16 @@ def build_workload(scenario: Scenario) -> dict[str, Any]:
         "parameter_count": scenario.fleet.parameter_count,
         "training_range_seconds": scenario.load.training_range_seconds,
         "profile": scenario.load.profile,
+        "stragglers": scenario.load.stragglers,
     }
+
+
+def find_slowed_fits(scenario: Scenario, history: History) -> set[tuple[str, int]]:
+    stragglers, keys = (
+        scenario.load.stragglers,
+        itertools.product(history.site_by_peer, history.first_report_times),
+    )
+    return {key for key in keys if stragglers.compute_slowdown(scenario.seed, *key) > 1}
 
 
 def check_seeded_weights(
@@ -237,6 +247,7 @@ class TrainerLoad:
                     submission.update_id = ids.get((name, base_round)) or self._find_id(state, submission)
                 submissions.append(submission)
         history.submissions = submissions
+        history.slowed_fits = find_slowed_fits(self._scenario, history)
 
     def _find_id(self, state: RunState, submission: Submission) -> str | None:
         """Return the id of an update that is in no round, or None if a kill may have preceded its write."""

@@ -70,14 +70,19 @@ class Measurements:
         latencies: dict[str, list[float]] = {}
         training_latencies: dict[str, list[float]] = {}
         included_counts, on_time_counts = Counter[str](), Counter[str]()
+        other_keys, other_on_time_count = self._find_other_keys(), 0
+        other_latencies: dict[str, list[float]] = {}
         for view in history.rounds.values():
             for update in (update for update in view.updates if update.base_round + 1 in self._rounds):
                 included_counts[history.site_by_peer[update.peer]] += 1
                 on_time_counts[history.site_by_peer[update.peer]] += update.base_round + 1 == view.round
-                submission = submissions.get((update.peer, update.base_round))
+                submission = submissions.get(key := (update.peer, update.base_round))
+                other_on_time_count += key in other_keys and update.base_round + 1 == view.round
                 if submission and (arrival_time := find_arrival_time(history, update.peer, view.round)):
                     seconds = arrival_time - submission.time
                     latencies.setdefault(update.peer, []).append(seconds)
+                    if key in other_keys:
+                        other_latencies.setdefault(update.peer, []).append(seconds)
                     if submission.training_seconds is not None:
                         training_latencies.setdefault(update.peer, []).append(
                             seconds + submission.training_seconds
@@ -90,6 +95,9 @@ class Measurements:
         return {
             "update_latency_seconds": self._summarize_latencies(latencies),
             "latency_with_training_seconds": self._summarize_latencies(training_latencies),
+            "others_latency_seconds": self._summarize_latencies(other_latencies),
+            "others_on_time_share": other_on_time_count / len(other_keys) if other_keys else None,
+            "others_share": len(other_keys) / slot_count if slot_count else None,
             "submitted_update_count": submitted_count,
             "included_share": included_counts.total() / submitted_count if submitted_count else None,
             "on_time_share": on_time_counts.total() / slot_count if slot_count else None,
@@ -99,6 +107,16 @@ class Measurements:
             "on_time_share_by_site": {site: on_time_counts[site] / n for site, n in slot_counts.items()},
             "updates_per_hour": self._compute_updates_per_hour(),
         }
+
+    def _find_other_keys(self) -> set[tuple[str, int]]:
+        """Return the peer and the base round of each fit that is not slowed, and follows no fault of its peer."""
+        history = self._history
+        keys = {(peer, number - 1) for peer in history.site_by_peer for number in self._rounds}
+        for fault in history.faults:
+            keys.difference_update(
+                itertools.product(fault.peers, range(fault.open_round - 1, self._rounds.stop))
+            )
+        return keys - history.slowed_fits
 
     def _summarize_latencies(self, latencies: Mapping[str, list[float]]) -> dict[str, float | str] | None:
         return summarize_latencies(latencies, self._history.site_by_peer) if latencies else None

@@ -14,7 +14,7 @@ import msgspec
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.roster import Settings
 from testbed.network.provider import Site
-from testbed.workload import DEFAULT_PROFILE, Profile
+from testbed.workload import DEFAULT_PROFILE, Profile, Stragglers
 
 Positive: TypeAlias = Annotated[float, msgspec.Meta(gt=0)]
 Seconds: TypeAlias = Annotated[float, msgspec.Meta(ge=0)]
@@ -79,6 +79,9 @@ class LoadTable(_Table, frozen=True):
     """An API client waits a random time of up to this before each update."""
     training_range_seconds: tuple[Seconds, Seconds] = (0.0, 0.0)
     """The seeded trainer of each peer draws its mean training time from this range."""
+    hung_share: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
+    slow_share: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
+    first_straggler_round: Count = 1
     sample_count_range: tuple[Count, Count] = (20, 2000)
     trained_pattern: str = DEFAULT_PROFILE.trained_pattern
     warm_up_round_count: Annotated[int, msgspec.Meta(ge=0)] = 1
@@ -95,6 +98,10 @@ class LoadTable(_Table, frozen=True):
     def profile(self) -> Profile:
         return Profile(self.sample_count_range, self.trained_pattern)
 
+    @property
+    def stragglers(self) -> Stragglers:
+        return Stragglers(self.hung_share, self.slow_share, self.first_straggler_round)
+
 
 class Deadlines(_Table, frozen=True):
     catch_up: Positive = 60.0
@@ -107,6 +114,8 @@ class Fault(_Table, frozen=True):
     action: Action
     target: Target
     share: Annotated[float, msgspec.Meta(gt=0, le=1)] = 0.3
+    sites: tuple[str, ...] = ()
+    """Replaces the random choice of the target "sites"."""
     round: Count | None = None
     phase: Literal["open", "collect", "vote"] = "open"
     time: Seconds | None = None

@@ -19,6 +19,8 @@ def build_summary(result: Mapping[str, Any]) -> dict[str, Any]:
         "latency_p99_seconds": get_figure("update_latency_seconds", "p99"),
         "latency_with_training_p99_seconds": get_figure("latency_with_training_seconds", "p99"),
         "on_time_share": result["on_time_share"],
+        "others_latency_p99_seconds": get_figure("others_latency_seconds", "p99"),
+        "others_on_time_share": result["others_on_time_share"],
         "lowest_site_on_time_share": min(shares.values(), default=None),
         "lowest_site_included_share": min(result["included_share_by_site"].values(), default=None),
         "slowest_up_in_m": get_figure("bytes_per_round_in_m", "max_up_on_slowest_uplinks"),

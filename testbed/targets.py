@@ -15,6 +15,7 @@ from testbed.scenario import Fault, PartitionShape
 
 STATUS_TIMEOUT_SECONDS = 2.0
 PLAN_TARGETS = ("hub", "coordinator", "all_hubs")
+SEEDED_TARGETS = ("all_peers", "random_peers", "sites")
 
 
 def select_plan_peers(target: str, plan: Status) -> list[str]:
@@ -42,6 +43,17 @@ def select_sites(
             sites.add(site)
             peer_count += sizes[site]
     return sites
+
+
+def select_seeded_peers(fault: Fault, site_by_peer: Mapping[str, str], rng: random.Random) -> list[str]:
+    """Resolve one of SEEDED_TARGETS, which do not depend on the state of the fleet."""
+    names = list(site_by_peer)
+    if fault.target == "all_peers":
+        return names
+    if fault.target == "random_peers":
+        return rng.sample(names, max(1, round(fault.share * len(names))))
+    sites = fault.sites or select_sites(site_by_peer, fault.share, rng)
+    return [name for name in names if site_by_peer[name] in sites]
 
 
 def build_blocked_pairs(
@@ -97,13 +109,8 @@ class RoleFinder:
 
     def select_peers(self, fault: Fault, rng: random.Random) -> list[str]:
         site_by_peer, names = self._state.fleet.site_by_peer, self._state.fleet.names
-        if fault.target == "all_peers":
-            return names
-        if fault.target == "random_peers":
-            return rng.sample(names, max(1, round(fault.share * len(names))))
-        if fault.target == "sites":
-            sites = select_sites(site_by_peer, fault.share, rng)
-            return [name for name in names if site_by_peer[name] in sites]
+        if fault.target in SEEDED_TARGETS:
+            return select_seeded_peers(fault, site_by_peer, rng)
         plan = self.fetch_plan()
         if plan is None:
             return []

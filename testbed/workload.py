@@ -31,6 +31,8 @@ DELTA_DEGREES_OF_FREEDOM = 5.5
 WEIGHT_DEGREES_OF_FREEDOM = 8
 """Of Student's t distribution. Fewer give heavier tails."""
 TRAINING_TIME_VARIATION = 0.1
+SLOWDOWN_FACTOR = 5
+HUNG_FACTOR = 1e6
 _SEGMENT_LENGTH = 2**15
 _MAX_TABLE_PERIOD = 2**19
 _RESNET_STAGES = ((1, 3), (2, 4), (4, 6), (8, 3))
@@ -175,8 +177,25 @@ def compute_training_seconds(seed: int, peer: str, base_round: int, range_second
     return mean_seconds * (1 + TRAINING_TIME_VARIATION * variation)
 
 
+class Stragglers(NamedTuple):
+    """From first_round on, hung_share of the peers never end a fit, and slow_share of all fits are slow."""
+
+    hung_share: float = 0.0
+    slow_share: float = 0.0
+    first_round: int = 1
+
+    def compute_slowdown(self, seed: int, peer: str, base_round: int) -> float:
+        """Return the factor on the time of this fit."""
+        if base_round + 1 < self.first_round:
+            return 1.0
+        if random.Random(f"{seed} {peer} hung").random() < self.hung_share:
+            return HUNG_FACTOR
+        is_slow = random.Random(f"{seed} {peer} {base_round} slow").random() < self.slow_share
+        return SLOWDOWN_FACTOR if is_slow else 1.0
+
+
 class SeededTrainer:
-    """For float32 models. settings has "seed", and optionally "training_range_seconds" and "profile".
+    """For float32 models. settings has "seed", and optionally "training_range_seconds", "profile" and "stragglers".
 
     on_fit receives the base round and the seconds of each fit, as it returns.
     """
@@ -191,14 +210,17 @@ class SeededTrainer:
         self._seed, self._on_fit = settings["seed"], on_fit
         self._range_seconds = settings.get("training_range_seconds", (0, 0))
         self._profile = Profile(*settings.get("profile", ()))
+        self._stragglers = Stragglers(*settings.get("stragglers", ()))
 
     def fit(self, weights: Weights, context: FitContext) -> FitResult:
         start_time, key = time.monotonic(), (self._seed, context.peer, context.base_round)
         noise = get_noise(*key, sum(tensor.size for tensor in weights.values()))
         for name in filter(self._profile.is_trained, weights):
             add_delta(weights[name], name, self._seed, noise)
-        end_time = start_time + compute_training_seconds(*key, self._range_seconds)
-        time.sleep(max(0, end_time - time.monotonic()))
+        seconds = compute_training_seconds(*key, self._range_seconds) * self._stragglers.compute_slowdown(
+            *key
+        )
+        time.sleep(max(0, start_time + seconds - time.monotonic()))
         if self._on_fit:
             self._on_fit(context.base_round, time.monotonic() - start_time)
         return FitResult(weights, compute_sample_count(*key, self._profile))

@@ -56,9 +56,9 @@ class Operator:
             self.fleet.recorder.append("control", **self.events[-1])
             await wait_until(lambda: self.fleet.auditor.verified_round >= number, 60)
 
-    async def pin_round(self) -> None:
+    async def pin_round(self, *options: str) -> None:
         number = await self._choose_round()
-        await self._commit("model", "pin", str(number), pins={ALL_SITES: number})
+        await self._commit("model", "pin", str(number), *options, pins={ALL_SITES: number})
 
     async def pin_site(self) -> None:
         number, site = await self._choose_round(), self.random.choice(SMALL_SITES)
@@ -69,9 +69,9 @@ class Operator:
     async def unpin_rounds(self) -> None:
         await self._commit("model", "unpin", pins={})
 
-    async def set_config(self) -> None:
+    async def set_config(self, *options: str) -> None:
         value = len(self.events)
-        await self._commit("config", "set", f"epochs={value}", config={"epochs": value})
+        await self._commit("config", "set", f"epochs={value}", *options, config={"epochs": value})
 
     async def set_pause(self, is_paused: bool = True) -> None:
         await self._commit("pause" if is_paused else "resume", is_paused=is_paused)
@@ -308,3 +308,25 @@ async def run_controls_after_upgrade(fleet: Fleet) -> None:
     for number in range(fleet.auditor.verified_round):  # `agreement` compares them with the old release's.
         fleet.recorder.append("round", **await fleet.auditor.fetch_round(number))
     await run_steps(fleet, operator, STEPS[1:4])
+
+
+async def run_signing_keys(fleet: Fleet) -> None:
+    """A key signs pins and config, and nothing once it is revoked, also through peers that missed that."""
+    operator = Operator(fleet)
+    for index, apply_outage in enumerate(fleet.random.sample(OUTAGES, len(OUTAGES))):
+        name, site = f"evaluator{index}", fleet.list_site_members(SMALL_SITES[index % 2])
+        key_option = f"--signing-key={fleet.directory / 'fleet' / name}"
+        await fleet.run_command("keys", "issue", name, key_option.replace("signing-key", "output"))
+        await operator.pin_round(key_option)
+        await apply_outage(fleet, site)
+        await operator.set_config(key_option)
+        await fleet.run_command("keys", "revoke", name)
+        await restart_fleet(fleet, [])
+        faults.heal_faults(fleet, expects_drops=False)
+        for peer in (site[0], "s0-p0"):  # `pins` and `pause_and_config` would show an effect.
+            for arguments in (("model", "unpin"), ("config", "set", "epochs=-1")):
+                result = await fleet.try_command(peer, *arguments, key_option, "--timeout=30")
+                fleet.record_value(f"exit code of {arguments} with a revoked key", 1, result["exit_code"])
+            await fleet.wait_for_progress()
+        await operator.unpin_rounds()
+    await operator.finish_run()

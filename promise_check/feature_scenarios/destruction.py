@@ -18,6 +18,17 @@ async def destroy_peers(fleet: Fleet, peers: list[str]) -> None:
         faults.wipe_disk(fleet, peer)
 
 
+async def wait_for_archive_repair(fleet: Fleet) -> None:
+    """A wiped peer counts towards the destroyed minority of P2 until it has its archive copies again."""
+    numbers = range(fleet.clients.latest_round)
+    await fleet.observe_value(
+        "rounds with fewer than 5 copies",
+        [],
+        lambda: [number for number in numbers if len(list_holders(fleet, number)) < 5],
+        60,
+    )
+
+
 async def run_remote_acknowledgement(fleet: Fleet) -> None:
     """A site is destroyed while it has an acknowledged update, six times. No update is exempt from inclusion."""
     clients = fleet.clients
@@ -37,6 +48,7 @@ async def run_remote_acknowledgement(fleet: Fleet) -> None:
         fleet.paused.clear()
         await destroy_peers(fleet, site)
         await hold_and_heal(fleet, 0)
+        await wait_for_archive_repair(fleet)
 
     site = fleet.list_site_members("s0")
     for peer in site:  # An update for the latest round would be a repetition.

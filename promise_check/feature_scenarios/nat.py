@@ -3,8 +3,10 @@
 import asyncio
 import hashlib
 
+from promise_check import faults
 from promise_check.clients import wait_until
 from promise_check.feature_scenarios.archive import list_holders
+from promise_check.feature_scenarios.recovery import exclude_from_history, recover_fleet, return_lost_peers
 from promise_check.fleet import Fleet, require_condition
 from promise_check.scenarios import OUTAGES, hold_and_heal
 
@@ -50,4 +52,17 @@ async def run_forwarder_loss(fleet: Fleet) -> None:
     fleet.record_value(
         "hubs behind NAT", [], sorted({hub for item in records for hub in item["hubs"]} - dialable)
     )
+    fleet.record_value("dials to addresses behind NAT", 0, fleet.network.count_nat_dials())
+
+
+async def run_recovery_behind_nat(fleet: Fleet) -> None:
+    """Only a site behind NAT survives, so the returning majority can dial none of its peers."""
+    lost = fleet.list_other_members(fleet.list_site_members(fleet.settings.nat_sites[0]))
+    await exclude_from_history(fleet, lost)
+    await faults.kill_peers(fleet, lost)
+    await recover_fleet(fleet, lost)
+    await fleet.wait_for_progress()
+    await faults.kill_peers(fleet, fleet.members)
+    await hold_and_heal(fleet, 0)
+    await return_lost_peers(fleet, lost)
     fleet.record_value("dials to addresses behind NAT", 0, fleet.network.count_nat_dials())

@@ -33,6 +33,7 @@ async def recover_fleet(
         rows = [INVENTORY_HEADER]
         for name in added:
             fleet.sites[name] = "added"
+            fleet.old_release_peers |= {name} if peer in fleet.old_release_peers else set()
             rows.append(",".join([name, "added", *format_addresses(fleet.network.add_host(name), 0)]))
         (fleet.directory / "added.csv").write_text("\n".join(rows))
         arguments.append(f"--inventory={fleet.directory / 'added.csv'}")
@@ -45,7 +46,12 @@ async def recover_fleet(
         "suspended peers without --yes", suspended_peers, fleet.list_reporting_peers("suspension_reason")
     )
     held_update_ids = sorted(faults.list_update_ids(fleet, survivors))
-    held_rounds = {int(path.name[:10]) for path in faults.list_model_files(fleet, survivors, "*/0*")}
+    held_rounds = {  # The delta of a deleted round can stay for a later round or a catch-up, without its record.
+        int(path.name[:10])
+        for survivor in survivors
+        for path in faults.list_model_files(fleet, [survivor], "*/0*")
+        if path.suffix != ".delta" or faults.list_files(fleet, [survivor], f"*/{path.name[:10]}.record")
+    }
     committed_round = fleet.clients.latest_round
     fleet.clients.lost_peers.update(lost)
     # A survivor that has lost its store accepts a delta without a hash only for a model that it has served again.

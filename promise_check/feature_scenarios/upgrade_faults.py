@@ -63,14 +63,16 @@ async def upgrade_with_broken_releases(fleet: Fleet, version: str, command: list
     script.chmod(0o755)
     await upgrade_fleet(fleet, version, command, victims)
 
+    def list_failing_members() -> list[str]:
+        """A removed peer that keeps running gets no release, but may learn of the upgrade."""
+        return [peer for peer in fleet.list_reporting_peers("upgrade_error") if peer in fleet.members]
+
     async def list_named_peers() -> list[str]:
         problems = (await fleet.try_command(min(fleet.intact), "status"))["problems"]
         return [peer for peer in sorted(victims) if any("not upgraded" in p and peer in p for p in problems)]
 
     for _ in range(2):
-        await fleet.observe_value(
-            "peers with upgrade_error", sorted(victims), lambda: fleet.list_reporting_peers("upgrade_error")
-        )
+        await fleet.observe_value("members with upgrade_error", sorted(victims), list_failing_members)
         await fleet.observe_value("peers that the others name", sorted(victims), list_named_peers)
         await faults.kill_peers(fleet, victims)
         fleet.start_peers(victims)

@@ -166,6 +166,7 @@ class PeerComponents:
         transfers.takes_updates = lambda: catch_up.has_joined
         transfers.is_leaving = lambda: self.drain.is_leaving
         transfers.is_drained = lambda: self.drain.is_active
+        disseminator.count_unfetched_commits = records.count_unfetched_commits
         links.throttle.is_lagging = lambda: disseminator.is_lagging
 
     def _has_quorum_contact(self) -> bool:

@@ -125,8 +125,10 @@ def _build_condition(history: History, faults: Sequence[FaultEvent], time: float
             side = {history.site_by_peer[name] for name in fault.peers}
             others = set(history.site_by_peer.values()) - side
             blocked.update(itertools.product(side, others), itertools.product(others, side))
-        else:
-            (stopped if fault.action in _STOPPING_ACTIONS else paused).update(fault.peers)
+        elif fault.action in _STOPPING_ACTIONS:
+            stopped.update(fault.peers)
+        elif fault.action == "pause":  # Every promise still applies to a starved peer or a throttled site.
+            paused.update(fault.peers)
     return Condition(time, frozenset(stopped), frozenset(paused), blocked=frozenset(blocked))
 
 
@@ -151,7 +153,7 @@ def _measure_catch_up(history: History, records: Sequence[MachineRecord], fault:
     def find_arrival_time(name: str) -> float:
         arrival_time = math.inf
         for sample in history.samples[name]:
-            if sample.round is None and arrival_time <= fault.end_time:
+            if sample.round is None and sample.time <= fault.end_time:
                 arrival_time = math.inf
             elif sample.round is not None and sample.round >= result.target_round:
                 arrival_time = min(arrival_time, sample.time)

@@ -12,6 +12,7 @@ from hubfleet.cluster.share import group_by_host
 from hubfleet.errors import ConfigurationError
 from hubfleet.provisioning.inventory import InventoryRow
 from testbed.history import History, Sample, Submission
+from testbed.load import find_slowed_fits
 from testbed.machines.probes import check_probes
 from testbed.machines.record import (
     Acknowledged,
@@ -84,6 +85,7 @@ def merge_records(
     _add_reports(history, records, max([last_round, *history.rounds]))
     _add_copy_counts(history, records)
     _add_submissions(history, records)
+    history.slowed_fits = find_slowed_fits(scenario, history)
     _add_observations(history, records)
     history.load_start_time = min(event.time for event in iterate_events(records, RunnerStarted))
     history.load_end_time = history.first_report_times[last_round]

@@ -57,15 +57,15 @@ class MachineMonitor:
         """Of a thread that failed, which leaves the record incomplete."""
 
     def start(self) -> None:
-        self._start_thread(self._watch_hubs)
-        self._start_thread(self._watch_uplinks)
-        self._start_thread(self._sample_machine)
+        self.start_thread(self._watch_hubs)
+        self.start_thread(self._watch_uplinks)
+        self.start_thread(self._sample_machine)
         for name in self._share:
-            self._start_thread(self._watch_peer, name)
+            self.start_thread(self._watch_peer, name)
             if self._scenario.boxes.stall_seconds:
-                self._start_thread(run_stalls, self._processes, name, self._scenario, self._stopped)
+                self.start_thread(run_stalls, self._processes, name, self._scenario, self._stopped)
 
-    def _start_thread(self, function: Callable[..., None], *arguments: object) -> None:
+    def start_thread(self, function: Callable[..., None], *arguments: object) -> None:
         def run_function() -> None:
             try:
                 function(*arguments)

@@ -43,7 +43,7 @@ class PeerExited(_Event, frozen=True):
 class FaultStarted(_Event, frozen=True):
     fault_index: int
     peers: list[str]
-    held_update_count: int
+    held_update_count: int | None
 
 
 class FaultEnded(_Event, frozen=True):

@@ -3,7 +3,7 @@
 import os
 import threading
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from contextlib import ExitStack, closing
 from pathlib import Path
 
@@ -13,7 +13,7 @@ from hubfleet.provisioning.inventory import InventoryRow
 from hubfleet.provisioning.peer_directory import PeerDirectory
 from hubfleet.service.limits import raise_file_limit
 from testbed.load import build_workload
-from testbed.machines.faults import LocalFault
+from testbed.machines.faults import LocalFaults
 from testbed.machines.meters import measure_core_bytes_per_second, measure_disk_bytes_per_second
 from testbed.machines.monitor import MachineMonitor
 from testbed.machines.network import create_machine_network
@@ -29,8 +29,6 @@ from testbed.machines.record import (
 )
 from testbed.processes import PeerProcesses
 from testbed.scenario import Scenario
-
-POLL_SECONDS = 0.02
 
 
 def run_share(
@@ -71,39 +69,27 @@ def run_share(
             speeds = measure_core_bytes_per_second(), measure_disk_bytes_per_second(fleet_directory)
             writer.write(SpeedMeasured(*speeds))
         applied_indexes = {event.fault_index for event in events if isinstance(event, FaultStarted)}
-        faults = [
-            LocalFault(index, fault, share, processes, writer)
-            for index, fault in enumerate(scenario.faults)
-            if index not in applied_indexes
-        ]
         stopped = threading.Event()
         stack.callback(stopped.set)
         processes.start_all()
         monitor = MachineMonitor(scenario, share, site_by_peer, network, processes, writer, stopped)
         monitor.start()
-        _supervise_peers(share, processes, monitor, faults, writer)
+        faults = LocalFaults(scenario, rows, share, network, processes, writer, lambda: monitor.latest_round)
+        for index in set(range(len(scenario.faults))) - applied_indexes:
+            monitor.start_thread(faults.run_fault, index)
+        _supervise_peers(processes, monitor, faults, writer)
 
 
 def _supervise_peers(
-    share: Mapping[str, Path],
-    processes: PeerProcesses,
-    monitor: MachineMonitor,
-    faults: Sequence[LocalFault],
-    writer: EventWriter,
+    processes: PeerProcesses, monitor: MachineMonitor, faults: LocalFaults, writer: EventWriter
 ) -> None:
-    heartbeat_time, exited_names = 0.0, set()
+    exited_names: set[str] = set()
     while monitor.error is None:
-        for fault in faults:
-            fault.advance(monitor.latest_round)
-        if time.monotonic() >= heartbeat_time + HEARTBEAT_SECONDS:
-            heartbeat_time = time.monotonic()
-            writer.write(Heartbeat())
-            for name in set(share).difference(
-                processes.list_running(), exited_names, *(f.peers for f in faults)
-            ):
-                exited_names.add(name)
-                (description,) = processes.describe_exits(name)
-                writer.write(PeerExited(description))
-                print(f"{time.time():.2f} {description}", flush=True)
-        time.sleep(POLL_SECONDS)
+        writer.write(Heartbeat())
+        for name in faults.list_exited_peers() - exited_names:
+            exited_names.add(name)
+            (description,) = processes.describe_exits(name)
+            writer.write(PeerExited(description))
+            print(f"{time.time():.2f} {description}", flush=True)
+        time.sleep(HEARTBEAT_SECONDS)
     raise monitor.error

@@ -26,6 +26,9 @@ class LoopbackNetwork:
         if pairs:
             raise ConfigurationError('a partition needs network.provider = "namespaces"')
 
+    def set_links_connected(self, sites: Collection[str], is_connected: bool) -> None:
+        raise ConfigurationError('a partition needs network.provider = "namespaces"')
+
     def scale_link(self, site: str, factor: float) -> None:
         raise ConfigurationError('a throttled link needs network.provider = "namespaces"')
 

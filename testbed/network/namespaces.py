@@ -266,6 +266,12 @@ class NamespaceNetwork:
             lines.append(f"add element bridge faults blocked {{ {', '.join(elements)} }}")
         self._switch.run_script("nft", lines)  # One transaction: no packet passes between the two lines.
 
+    def set_links_connected(self, sites: Collection[str], is_connected: bool) -> None:
+        """Unlike block_pairs, this needs only the modems of sites to be on this machine."""
+        state = "forwarding" if is_connected else "disabled"
+        ports = [f"wan{self._local_parts[site].index}" for site in sites]
+        self._switch.run_script("bridge", [f"link set dev {port} state {state}" for port in ports])
+
     def scale_link(self, site: str, factor: float) -> None:
         rates = {"wan": self._sites[site].uplink_mbit, "lan": self._sites[site].downlink_mbit}
         lines = [

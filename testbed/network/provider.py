@@ -42,6 +42,9 @@ class NetworkProvider(Protocol):
     def block_pairs(self, pairs: Collection[SitePair]) -> None:
         """Drop the packets of exactly these pairs from now on. API addresses stay reachable."""
 
+    def set_links_connected(self, sites: Collection[str], is_connected: bool) -> None:
+        """Forward or silently drop all packets between each of sites and every other site."""
+
     def scale_link(self, site: str, factor: float) -> None:
         """Set both rates of the link of site to factor times their configured values."""
 

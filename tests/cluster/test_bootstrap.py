@@ -176,7 +176,8 @@ def test_reimaged_majority_does_not_found_the_fleet_again(create_workload: Workl
 
     assert_nothing_is_reported(workload, *reimaged)
     fleet.start(intact[0])
-    workload.get_status(intact[0])
+    # Its API answers before its store is open, and until then the command is refused for a missing report.
+    wait_until(lambda: workload.get_status(intact[0]).heard_peer_count > 1, "the intact peer hears another")
     result = run_as_admin(fleet, reimaged[0], "start")
     assert result.returncode == 1 and "already started" in result.stderr
     wait_until(lambda: all(workload.get_status(n).fence_reason for n in reimaged), "the images are fenced")

@@ -59,6 +59,8 @@ def test_pin_holds_through_training_a_restart_and_a_wipe(create_workload):
     assert commit(fleet, "model", "pin", 2) is None
     assert commit(fleet, "model", "pin", 4, "--site", site)
     wait_for_served_round(fleet, 4, site_names)
+    listing = run_through_peer(fleet, site_names[0], "members").stdout
+    assert f"Round 2 is pinned for all sites.\nRound 4 is pinned for {site}.\n" in listing
 
     restarted, wiped = other_names[-2:]
     fleet.kill(restarted, wiped)
@@ -105,6 +107,7 @@ def test_invalid_commands_change_nothing(create_workload, tmp_path):
         ),
         (("model", "pin", 2, "--signing-key", tmp_path / "missing.key"), "cannot read"),
         (("prune", "--before", 4, "--yes"), "round 3 is pinned"),
+        (("prune", "--before", 4), "round 3 is pinned"),
         (("config", "set", "rate"), "KEY=VALUE"),
         (("config", "set", f"rate={2**64}"), "64 bits"),
         (("config", "set", "text=" + "x" * 5000), "the limit is 4096"),
@@ -227,7 +230,10 @@ def test_retention_keeps_pins_multiples_and_all_records(create_workload):
     assert sorted(included_ids) == sorted(workload.acknowledged)
     assert len(included_ids) == 14 * 11
     assert client.get_model_file(pinned_round) and client.get_model_file(5)
-    assert run_through_peer(fleet, fleet.names[0], "audit").returncode == 0
+    (report,) = parse_lines(
+        audit := run_through_peer(fleet, fleet.names[0], "audit", "--model-count", 10**6, "--json")
+    )
+    assert audit.returncode == 0 and 0 < report["model_count"] < report["record_count"]
     assert_refused(
         run_as_admin(fleet, fleet.names[0], "members", "update", "--keep-rounds", 0), "--keep-every"
     )

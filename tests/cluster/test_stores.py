@@ -187,7 +187,8 @@ def test_full_disk_acknowledges_nothing_and_recovers(
     workload.wait_for_round(round_number, victim)
     workload.submit_update(victim, base_round)
     workload.run_rounds_until(lambda: workload.is_voting(victim), "the victim votes")
-    assert workload.get_status(victim).storage_error is None
+    # The stable path is written apart from the vote, and is tried again only once per heartbeat.
+    wait_until(lambda: workload.get_status(victim).storage_error is None, "the storage error ends")
     workload.verify_history()
 
 

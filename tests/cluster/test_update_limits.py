@@ -105,6 +105,8 @@ def test_minority_cannot_raise_the_limit_by_growing(create_workload: WorkloadFac
     names = workload.fleet.names[::5]
     summary = run_command(workload, "status").splitlines()[0]
     assert summary.startswith("degraded") and f"oversized update clipped: {', '.join(names)}" in summary
+    for site in map(json.loads, run_command(workload, "sites", "--json").splitlines()):
+        assert ("oversized update clipped" in str(site["problems"])) == bool({*names} & {*site["peers"]})
     assert run_command(workload, "rounds").splitlines()[-1].split()[2:6] == ["10", "0", "2", "0"]
     row = json.loads(run_command(workload, "updates", "--peer", names[0], "--json").splitlines()[-1])
     assert (row["capped_sample_count"], row["clip_factor"]) == (10, pytest.approx(1e-8, rel=0.01))

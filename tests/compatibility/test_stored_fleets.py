@@ -172,9 +172,16 @@ def test_recovered_fleet_keeps_its_expiry_window_and_halt(tmp_path: Path, fixtur
         expiries = AdminClient.from_peer_directory(directory / "peers" / "a").list_expired_updates()
         assert [expiry.update_id for expiry in expiries] == [expected["expired_update_id"]]
 
-        update_ids = [fleet.submit_update(name, stored_round) for name in fleet.clients]
+        # A round waits for one update of each peer, so a second one of a would race with its stored update.
+        first_ids = [
+            expected["unsettled_update_id"],
+            *(fleet.submit_update(name, stored_round) for name in "bc"),
+        ]
         fleet.wait_for_round(stored_round + 1)
-        for update_id in (expected["unsettled_update_id"], *update_ids):
-            state = fleet.clients["c"].get_update_status(update_id)
-            assert (state.state, state.round) == ("committed", stored_round + 1)
+        second_ids = [fleet.submit_update(name, stored_round + 1) for name in "abc"]
+        fleet.wait_for_round(stored_round + 2)
+        for round_number, update_ids in enumerate((first_ids, second_ids), stored_round + 1):
+            for update_id in update_ids:
+                state = fleet.clients["c"].get_update_status(update_id)
+                assert (state.state, state.round) == ("committed", round_number)
         run_audit(directory)

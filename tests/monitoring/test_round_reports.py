@@ -54,6 +54,24 @@ def test_round_names_the_site_of_a_slow_trainer_on_every_peer_and_after_a_restar
         assert [site.last_count for site in fetch_sites(fleet, restarted, 1).values()][1] == 1
 
 
+@pytest.mark.parametrize("delay_seconds", [0.0, 2.0])
+def test_round_names_the_site_of_a_box_that_loses_power_while_it_is_awaited(delay_seconds):
+    with run_fleet(3, 3, 1, training_time=0.5, round_period=0.0) as fleet:
+        simulation, (*others, lost) = fleet.simulation, fleet.hosts
+        simulation.workload.fixed_training_times[lost] = 4.0
+        simulation.wait_for_round(4, fleet.hosts)
+        simulation.run_until(lambda: not lost.get_status().roles, 100, "a round in which it has no role")
+        round_number = others[0].ledger.round + 1
+        simulation.run_for(delay_seconds)
+        lost.lose_power()
+        simulation.wait_for_round(round_number, others)
+
+        times = fetch_times(fleet, others[0], round_number)
+
+        assert (times.slowest_phase, times.waited_for) == ("collect", [lost.site])
+        assert times.phase_seconds["collect"] > 2
+
+
 def test_round_names_the_site_of_a_lost_coordinator():
     with run_fleet(3, 3, 3, training_time=5.0, round_period=0.0) as fleet:
         simulation = fleet.simulation
@@ -137,6 +155,30 @@ def test_round_includes_an_outage_although_the_first_coordinator_after_it_is_rep
         assert times.duration_seconds == pytest.approx(times.time - parent.time, abs=1)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no message marks a commit time as an estimate")
+def test_round_includes_an_outage_although_its_coordinator_has_downloaded_the_parent():
+    with run_fleet(3, 2, 2, training_time=5.0, round_period=0.0) as fleet:
+        simulation = fleet.simulation
+        simulation.run_for(1.0)
+        round_number = fleet.hosts[0].ledger.round + 1
+        restart_fleet(simulation, 900.0)
+        simulation.run_until(
+            lambda: all(host.peer.components.follower.open_time is not None for host in fleet.hosts),
+            60,
+            "the opening",
+        )
+        (lost,) = simulation.find_hosts_with_role("coordinator")
+        others = simulation.list_other_hosts([lost])
+        for host in others:
+            host.peer.components.follower.load_time = math.inf  # As after a download of the parent.
+        lost.kill()
+        simulation.wait_for_round(round_number, others)
+
+        parent, times = (fetch_times(fleet, others[0], round_number + item) for item in (-1, 0))
+
+        assert times.duration_seconds == pytest.approx(times.time - parent.time, abs=1)
+
+
 def test_round_names_the_site_of_a_hub_whose_uplink_delays_the_dissemination():
     with run_fleet(2, 2, 2, 2, round_period=30.0) as fleet:
         simulation = fleet.simulation
@@ -165,7 +207,8 @@ def test_paused_fleet_is_healthy_and_waits_for_no_site():
         commit_change(simulation, observer, is_paused=True)
         simulation.run_for(700.0)
         assert fleet.fetch_health(observer).level == "healthy"
-        assert [site.last_count for site in fetch_sites(fleet, observer, 5).values()] == [0, 0, 0]
+        sites = fetch_sites(fleet, observer, 5).values()
+        assert [(site.state, site.last_count) for site in sites] == [("healthy", 0)] * 3
 
 
 def test_period_is_not_the_slowest_phase_and_the_latest_round_has_every_phase():

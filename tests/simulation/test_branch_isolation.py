@@ -300,6 +300,8 @@ def test_stored_record_of_another_branch_does_not_stop_the_start():
         wiped.wipe_disk()
         wiped.start()
         simulation.run_until(lambda: wiped.get_status().is_voter, 120, "the end of the fence")
+        state = wiped.peer.components.state
+        simulation.run_until(lambda: state.saved.fence is None, 1, "the write of the state without its fence")
         majority.append(wiped)
         stop_hosts([host, *majority])
         next_round = host.ledger.round + 1

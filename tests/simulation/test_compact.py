@@ -96,11 +96,10 @@ def run_rounds():
 def plant_rounding(monkeypatch, get_dither):
     """The planted rounding reports its true squared error, so only its bias can show it."""
 
-    def round_values(values, step, rng, codes, output):
+    def round_values(values, step, rng, codes):
         codes = codes[: len(values)]
         codes[:] = np.floor(values / step + get_dither(rng, len(values)))
-        quantization.scale_codes(codes, step, output)
-        return float(np.square(output - values).sum())
+        return float(np.square(codes * values.dtype.type(step) - values).sum())
 
     monkeypatch.setattr(quantization, "round_values", round_values)
 

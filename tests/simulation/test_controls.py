@@ -190,6 +190,21 @@ def test_rounds_of_a_pause_share_one_archived_file_while_any_is_kept(precision):
         assert count_files(0)[0] == 20
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a pause gives rounds the same replicas")
+def test_empty_rounds_outside_a_pause_share_one_archived_file():
+    settings = msgspec.structs.replace(FAST_CONFIG.settings, collect_timeout=6.0)
+    with Simulation(replace(FAST_CONFIG, settings=settings)) as simulation:
+        simulation.workload.is_submitting = False
+        run_to_round(simulation, 8)
+        inodes = {
+            (host, inode)
+            for host in simulation.hosts
+            for path, inode in host.disk.files.get_files().items()
+            if path.startswith("archive/") and (key := store.parse_model_path(path)) and 1 <= key[0] <= 3
+        }
+        assert len(inodes) == 5
+
+
 def test_retention_bounds_the_disks_and_a_wiped_box_catches_up():
     settings = msgspec.structs.replace(FAST_CONFIG.settings, keep_rounds=2)
     with Simulation(replace(FAST_CONFIG, settings=settings)) as simulation:
@@ -201,6 +216,32 @@ def test_retention_bounds_the_disks_and_a_wiped_box_catches_up():
         rounds = {key[0] for key in map(store.parse_model_path, paths) if key}
         assert {number for number in rounds if number < 20} == {3}
         simulation.finish()
+
+
+def test_retention_deletes_a_damaged_model_that_no_repair_has_replaced():
+    with Simulation(FAST_CONFIG) as simulation:
+        run_to_round(simulation, 8)
+        host, path, sha256 = next(
+            (host, path, bytes.fromhex(key[1]))
+            for host in simulation.hosts
+            for path in host.disk.files.get_files()
+            if path.startswith("archive/") and (key := store.parse_model_path(path)) and key[0] == 2
+        )
+        commit_change(simulation, pins={ALL_SITES: 2})
+        commit_change(simulation, settings=msgspec.structs.replace(FAST_CONFIG.settings, keep_rounds=2))
+        components, prune_lock = host.peer.components, host.peer.components.archive.pruner.lock
+        simulation.call_peer(host, lambda _: prune_lock.acquire())
+        commit_change(simulation, pins={ALL_SITES: simulation.history.latest_round})
+        host.flip_bit(path)
+        assert not simulation.call_peer(host, lambda _: components.store.verify_model(2, sha256))
+
+        async def release_lock(peer):
+            prune_lock.release()
+
+        simulation.call_peer(host, release_lock)
+        run_to_round(simulation, simulation.history.latest_round + 4)
+
+        assert path not in host.disk.files.get_files()
 
 
 def test_recovery_keeps_the_pin_and_misses_no_expired_round():

@@ -89,6 +89,20 @@ def test_idle_fleet_sends_no_pings():
         assert counts["Ping"] > 0
 
 
+def test_idle_hub_is_replaced_if_it_stops_but_not_if_its_responses_are_lost(monkeypatch):
+    with create_simulation(round_period=120.0) as simulation:
+        run_to_round(simulation, 1)
+        simulation.run_for(10.0)
+        hub, hubs = find_role(simulation, "hub"), simulation.find_hosts_with_role("hub")
+        monkeypatch.setattr(hub.peer.components.voter, "_send", lambda response, is_urgent: None)
+        simulation.run_for(20.0)
+        assert simulation.find_hosts_with_role("hub") == hubs
+
+        hub.lose_power()
+        simulation.run_for(10.0)
+        assert len(set(simulation.find_hosts_with_role("hub")) - {hub}) == len(hubs)
+
+
 def test_long_paths_replace_no_hub():
     timeline = io.StringIO()
     with create_simulation(round_trip_time=0.7, timeline=timeline) as simulation:

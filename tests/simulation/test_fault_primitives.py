@@ -13,6 +13,7 @@ from simulator.arithmetic import SUM_ERRORS
 from simulator.backup import Backup
 from simulator.disk import DiskFault, VirtualDisk
 from simulator.inode import PAGE_BYTES
+from tests.unit.model.reference import apply_delta
 
 OLD_CONTENT = b"o" * 2 * PAGE_BYTES
 NEW_CONTENT = b"n" * 2 * PAGE_BYTES
@@ -109,7 +110,7 @@ def test_wrong_arithmetic_affects_only_its_host(kind):
             total = layout.sum_weighted(0, [(0.5, vector), (0.25, vector)])
             return (
                 bytes(total),
-                bytes(layout.apply_delta(model, vector)),
+                bytes(apply_delta(layout, model, vector)),
                 ModelManifest.from_model(model).sha256,
             )
 

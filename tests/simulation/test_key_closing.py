@@ -7,6 +7,7 @@ import pytest
 
 from hubfleet.aggregation.admission import BatchAdmission
 from hubfleet.consensus.registry import Registry, get_incarnation_round
+from hubfleet.consensus.voter import Voter
 from hubfleet.coordinator.round import Round
 from hubfleet.errors import InvalidUpdateError, UnavailableError
 from hubfleet.ledger.record import parse_update_key
@@ -255,6 +256,18 @@ def test_owner_takes_no_update_that_its_state_file_does_not_list(monkeypatch):
             submit_update(simulation, owner, stored_round + 1)
 
 
+def test_owner_with_a_slow_disk_waits_for_its_state_file():
+    with run_fleet(2, 3, settings=SETTINGS, training_time=0.5, is_audited=False) as simulation:
+        owner, state = simulation.hosts[0], simulation.hosts[0].peer.components.state
+        simulation.workload.submit_delays[owner] = 1e9
+        run_rounds(simulation, 3)
+        owner.disk.min_latency = SETTINGS.request_timeout + 1
+        base_round = owner.ledger.round - 1
+        assert not state.has_saved_base_round(base_round)
+
+        wait_for_state(simulation, submit_update(simulation, owner, base_round), "committed")
+
+
 @pytest.mark.parametrize("damage", ["wipe_disk", "flip_bit"])
 @pytest.mark.parametrize(("round_count", "expected_state"), [(21, "committed"), (35, "rejected")])
 def test_owner_that_has_lost_its_copy_trains_on_while_the_replica_is_off(damage, round_count, expected_state):
@@ -288,7 +301,13 @@ def test_update_that_is_being_rejected_as_lost_is_not_acknowledged_again(monkeyp
             rejections.extend(result := reject_lost_updates(self, members))
             return result
 
+        async def delay_vote(self, heartbeat, proposal, vote=Voter._vote):
+            """Otherwise the proposal can commit between two polls of run_until."""
+            await asyncio.sleep(1.0 if proposal.body.rejections else 0.0)
+            await vote(self, heartbeat, proposal)
+
         monkeypatch.setattr(Round, "_reject_lost_updates", record_rejections)
+        monkeypatch.setattr(Voter, "_vote", delay_vote)
         replica.wipe_disk()
         owner.flip_bit(store.get_update_path(update_id))
         for host in owner, replica:

@@ -1,7 +1,10 @@
 """A peer whose downlink needs many rounds for one model."""
 
+import asyncio
+
 import pytest
 
+from hubfleet.dissemination.disseminator import LAGGING_COMMIT_COUNT
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.record import USUAL_CHUNK_BYTES
 from simulator import Simulation
@@ -49,3 +52,20 @@ def test_replica_whose_reply_is_retransmitted_for_over_a_request_timeout_is_list
     )
 
     assert sorted(simulation.call_peer(host, lambda peer: peer.get_holders(round_number))) == expected
+
+
+def test_peer_that_cannot_fetch_the_announced_ledgers_lags_while_they_are_on_offer(monkeypatch):
+    with Simulation(LAGGING_PEER_CONFIG) as simulation:
+        simulation.start_all()
+        simulation.wait_for_round(3, simulation.hosts)
+        host = simulation.hosts[LAGGING_ID]
+        components, others = host.peer.components, simulation.list_other_hosts([host])
+        monkeypatch.setattr(components.context, "may_adopt", lambda ledger: False)
+        monkeypatch.setattr(components.records, "_fetch_ledger", lambda source: asyncio.sleep(1.0))
+        simulation.wait_for_round(host.ledger.round + LAGGING_COMMIT_COUNT + 3, others)
+        assert components.disseminator.is_lagging
+
+        for other in others:
+            other.kill()
+        simulation.run_for(30)
+        assert not components.disseminator.is_lagging

@@ -13,7 +13,7 @@ from hubfleet.transport.channel import Envelope
 from simulator import FleetConfig, Simulation, Site
 from tests.simulation.fleets import assert_round_includes_every_peer
 from tests.simulation.test_membership import commit_change
-from tests.simulation.test_recovery import collect_status, recover_fleet
+from tests.simulation.test_recovery import collect_status, recover_fleet, wait_until_suspended
 from tests.simulation.test_removal_checks import get_refusal
 
 
@@ -166,6 +166,24 @@ def test_recovery_reaches_survivors_whose_rendezvous_peers_are_all_lost():
         simulation.wait_for_round(simulation.history.latest_round + 2, simulation.hosts)
 
 
+def test_lost_majority_is_suspended_although_it_can_dial_no_survivor():
+    with run_fleet([2] * 3, (3, 1)) as simulation:
+        survivors = list_site_hosts(simulation, "s3")
+        lost = simulation.list_other_hosts(survivors)
+        simulation.monitor.checkers.clear()
+        simulation.allow_several_histories()
+        for host in lost:
+            host.lose_power()
+        simulation.run_for(60.0)
+        recover_fleet(simulation, survivors[0])
+        simulation.run_for(700.0)
+
+        for host in lost:
+            host.start()
+
+        wait_until_suspended(simulation, lost, timeout=60)
+
+
 def test_recovery_waits_for_survivors_that_are_still_searching_for_a_dialable_peer():
     config = FleetConfig(
         (*[Site(1)] * 40, *[Site(1, is_outbound_only=True)] * 3),
@@ -252,6 +270,24 @@ def test_last_reachable_site_stays_dialable_until_another_accepts_connections(vi
         simulation.run_for(70.0)  # The next DialBackRequest.
         number = commit_change(simulation, via, outbound_only_sites=("s0", "s2"))
         assert_round_includes_every_peer(simulation, number + 2)
+
+
+def test_new_address_of_the_only_dialable_member_must_accept_a_connection():
+    with run_fleet((1,), (2, 2)) as simulation:
+        dialable, *others = simulation.hosts
+        moved = [msgspec.structs.replace(dialable.member, address="new.invalid:1")]
+        simulation.network.addresses[dialable.id] = dialable.member.address
+
+        for via in (dialable, others[0]):
+            assert "no member that stays dialable" in get_refusal(simulation, via, updated=moved)
+
+        simulation.network.addresses[dialable.id] = "new.invalid:1"
+        number = commit_change(simulation, others[0], updated=moved)
+        simulation.wait_for_round(number, simulation.hosts)
+        for host in others:
+            host.kill()
+            host.start()
+        assert_round_includes_every_peer(simulation, number + 3)
 
 
 @pytest.mark.parametrize("group_size", [1, 3])

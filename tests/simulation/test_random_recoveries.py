@@ -4,8 +4,10 @@ import pytest
 
 from hubfleet.peer.peer import Peer
 from hubfleet.transport.admission import Admission
-from simulator.recovery_run import FIRST_RECOVERY_SEED
+from simulator import Violation
+from simulator.recovery_run import FIRST_RECOVERY_SEED, RecoveryRun
 from simulator.runner import run_seed
+from tests.simulation.test_recovery import open_simulation, recover_fleet
 
 SEEDS = range(FIRST_RECOVERY_SEED + 9, FIRST_RECOVERY_SEED + 49, 10)
 
@@ -22,23 +24,33 @@ def test_run_is_reproducible():
     assert run_seed(SEEDS[3]).trace_digest == run_seed(SEEDS[3]).trace_digest
 
 
+def check_recovery_of_a_minority():
+    """The majority returns after the recovery, under the checks of a random run."""
+    with open_simulation(3, 2, 2) as simulation:
+        run = RecoveryRun(simulation, ["recover_cut_off_sides"])
+        survivors, lost = simulation.hosts[:3], simulation.hosts[3:]
+        cut_id = simulation.partition(survivors, lost)
+        simulation.run_for(30.0)
+        recover_fleet(simulation, survivors[0])
+        simulation.heal_partition(cut_id)
+        run._check_other_hosts(survivors)
+        simulation.run_for(1.0)  # Raises a reported violation.
+
+
+def test_checks_pass_without_a_defect():
+    check_recovery_of_a_minority()
+
+
 @pytest.mark.parametrize(
-    ("owner", "name", "defect", "fault_name", "message"),
+    ("owner", "name", "defect", "message"),
     [
-        (Admission, "on_epoch_notice", lambda *arguments: None, "recover_cut_off_sides", "still votes in"),
-        (
-            Peer,
-            "_get_reported",
-            lambda peer: peer.components.state.saved_held,
-            "recover_after_loss",
-            "is suspended, but",
-        ),
+        (Admission, "on_epoch_notice", lambda *arguments: None, "still votes in"),
+        (Peer, "_get_reported", lambda peer: peer.components.state.saved_held, "is suspended, but"),
     ],
     ids=["no exchange of epochs", "report of a suspended peer"],
 )
-def test_defect_is_found(monkeypatch, owner, name, defect, fault_name, message):
+def test_defect_is_found(monkeypatch, owner, name, defect, message):
     monkeypatch.setattr(owner, name, defect)
 
-    violations = (run_seed(seed, fault_names=[fault_name]).violation or "" for seed in SEEDS)
-
-    assert any(message in violation for violation in violations)
+    with pytest.raises(Violation, match=message):
+        check_recovery_of_a_minority()

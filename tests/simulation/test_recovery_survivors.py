@@ -5,6 +5,7 @@ import random
 
 import pytest
 
+from hubfleet.consensus.state import DurableState
 from hubfleet.errors import ConflictError, UnavailableError
 from simulator import store
 from tests.simulation.test_recovery import (
@@ -354,3 +355,31 @@ def test_recovery_is_refused_while_a_survivor_holds_an_update_for_an_abandoned_r
         damaged.wipe_disk()
         restart_survivors(simulation, survivors)
         verify_history(simulation, survivors, recover_fleet(simulation, stale[0]))
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_wiped_survivor_shows_no_earlier_round_before_it_has_the_recovered_model(monkeypatch, restarts):
+    with open_simulation(*[1] * 6) as simulation:
+        via, *_, slow = simulation.hosts
+        for host in simulation.hosts[3:]:
+            host.kill()
+            host.wipe_disk()
+        set_held = DurableState.set_held
+
+        def skip_download(state, commit):
+            if state._context.member.name != slow.name or commit.round == 0:
+                set_held(state, commit)
+
+        with monkeypatch.context() as patch:
+            patch.setattr(DurableState, "set_held", skip_download)
+            restart_survivors(simulation, simulation.hosts)
+            draft = recover_fleet(simulation, via)
+            if restarts:
+                simulation.run_for(1.0)
+                restart_survivors(simulation, [slow])
+            for _ in range(300):
+                simulation.run_for(0.1)
+                assert slow.get_status().round is None
+                assert slow.disk.files.find_inode(store.STABLE_PATH) is None
+        restart_survivors(simulation, simulation.hosts)
+        verify_history(simulation, simulation.hosts, draft)

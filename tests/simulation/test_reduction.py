@@ -4,11 +4,9 @@ import asyncio
 from collections import Counter
 
 import pytest
-from msgspec.structs import replace
 
-from hubfleet.aggregation.reduction import ReduceShard, RoundInputs, Shard, ShardReducer
+from hubfleet.aggregation.reduction import ReduceShard, Shard, ShardReducer
 from hubfleet.aggregation.upload import Upload
-from hubfleet.ledger.size_history import SizeHistory
 from hubfleet.transport.channel import RefusedError
 from simulator import Simulation, create_sites
 from tests.simulation.fleets import assert_round_includes_every_peer, create_config
@@ -59,20 +57,19 @@ def test_repeated_request_joins_the_computation_and_a_later_plan_cancels_it(monk
         caller, hub, _ = simulation.hosts
         store = hub.peer.components.vector_store
         checksum = store.calculator.compute_checksum(bytes(store.chunk_layout.vector_size))
-        round_inputs = RoundInputs(0, (), (), (), {}, (), SizeHistory())
 
-        def request_shard(plan_id, batch_id):
+        def request_shard(batch_id):
             group = ((hub.id, len(store.chunk_layout.chunks)),), (((1.0, 1.0), batch_id),)
-            request = ReduceShard(1, 0, 1, (group,), checksum, replace(round_inputs, plan_id=plan_id))
+            request = ReduceShard(1, 0, 1, (group,), checksum)
             messenger = caller.peer.components.context.messenger
             task = caller.loop.create_task(messenger.call(hub.id, request, Shard, extra_timeout=60.0))
             simulation.run_for(1.0)
             return task
 
-        tasks = [request_shard(1, b"first") for _ in range(2)]
+        tasks = [request_shard(b"first") for _ in range(2)]
         assert pending_ids == [b"first"]
 
-        request_shard(2, b"second").cancel()
+        request_shard(b"second").cancel()
 
         assert pending_ids == [b"second"]
         for task in tasks:

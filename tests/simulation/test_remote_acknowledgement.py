@@ -10,6 +10,7 @@ from hubfleet.errors import UnavailableError
 from hubfleet.ledger.roster import Acknowledgement, Settings
 from simulator import Simulation, Site
 from simulator.deltas import create_background
+from simulator.faults.failed_disks import REPLACEMENT_HEARTBEATS
 from simulator.large_fleet import scale_flow_control
 from simulator.violation import Violation
 from tests.simulation.fleets import create_config, run_to_round
@@ -120,6 +121,21 @@ def test_last_copy_in_a_cut_off_site_gets_a_second_disk_there_and_a_remote_one_l
         simulation.heal_partition(cut_id)
         simulation.run_until(
             lambda: len(set(list_replica_sites(simulation, update_id))) == 2, 120, "the remote copy"
+        )
+
+
+@pytest.mark.parametrize("site_sizes", [(3, 3, 3), (3, 2, 2, 2, 2)])
+def test_owner_in_a_cut_off_site_gets_a_second_disk_there_in_time(site_sizes):
+    with run_fleet(site_sizes=site_sizes) as simulation:
+        site, timeout = simulation.hosts[:3], REPLACEMENT_HEARTBEATS * simulation.settings.heartbeat_interval
+        update_ids = [find_update(simulation, owner) for owner in site]
+
+        simulation.partition(site, simulation.hosts[3:])
+
+        simulation.run_until(
+            lambda: all(len(list_replicas(site, item)) > 1 for item in update_ids),
+            timeout,
+            "the second disks",
         )
 
 

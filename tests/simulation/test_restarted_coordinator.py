@@ -48,7 +48,6 @@ def test_restarted_majority_learns_the_time_of_the_commit_from_one_peer():
         assert len(views[2].updates) == 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no peer stores the time of the commit")
 def test_restart_of_every_peer_does_not_move_the_close_past_the_commit_interval():
     config = create_config((Site(1, 100.0, 100.0),) * 5, settings=Settings(collect_timeout=400.0))
     with Simulation(config) as simulation:
@@ -65,3 +64,22 @@ def test_restart_of_every_peer_does_not_move_the_close_past_the_commit_interval(
         simulation.start_all()
         simulation.run_until(lambda: 2 in views, 800, "round 2")
         assert simulation.now - commit_time < 600
+        assert len(views[2].updates) == 4
+
+
+@pytest.mark.parametrize("clock_offset", [-3600.0, 3600.0])
+def test_fleet_that_restarts_with_wrong_clocks_waits_for_its_collect_timeout(clock_offset):
+    config = create_config((Site(1, 100.0, 100.0),) * 5, settings=Settings(collect_timeout=100.0))
+    with Simulation(config) as simulation:
+        hosts, views = simulation.hosts, simulation.history.views
+        simulation.workload.fixed_training_times = dict.fromkeys(hosts, 5.0)
+        simulation.start_all()
+        simulation.run_for(5.0)
+        simulation.workload.fixed_training_times[hosts[0]] = 1e9
+        simulation.run_until(lambda: 1 in views, 60, "round 1")
+        simulation.run_for(20.0)
+        for host in hosts:
+            host.kill()
+            host.set_wall_clock_offset(clock_offset)
+        simulation.start_all()
+        assert 100 < simulation.run_until(lambda: 2 in views, 800, "round 2") < 130

@@ -3,7 +3,7 @@
 import asyncio
 import io
 
-from hubfleet.aggregation import running_sum
+from hubfleet.aggregation import running_sum, weighted_sum
 from hubfleet.ledger.roster import Precision, Settings
 from simulator import Simulation, create_sites
 from tests.simulation.fleets import create_config, find_host_with_role, run_to_round
@@ -14,15 +14,15 @@ CONFIG = create_config(create_sites(2, 2, 2, 1), settings=SETTINGS, dense_value_
 
 
 def test_hub_reads_no_ordinary_batch_after_the_close(monkeypatch):
-    compute_sum, term_counts = running_sum.RunningSum.compute_sum, []
+    compute_sum, term_counts = running_sum.compute_sum, []
 
-    def compute_without_reads(self, terms, variances, read_chunk):
+    def compute_without_reads(codec, sums, terms, variances, read_chunk):
         if not terms[0][1].is_shard:
-            return compute_sum(self, terms, variances, read_chunk)
+            return compute_sum(codec, sums, terms, variances, read_chunk)
         term_counts.append(len(terms))
-        return compute_sum(self, terms, variances, None)
+        return compute_sum(codec, sums, terms, variances, None)
 
-    monkeypatch.setattr(running_sum.RunningSum, "compute_sum", compute_without_reads)
+    monkeypatch.setattr(weighted_sum, "compute_sum", compute_without_reads)
     with Simulation(CONFIG, 1) as simulation:
         run_to_round(simulation, 2)
         monkeypatch.undo()
@@ -32,14 +32,14 @@ def test_hub_reads_no_ordinary_batch_after_the_close(monkeypatch):
 
 
 def test_relay_with_several_inputs_sums_them_on_arrival(monkeypatch):
-    compute_sum, term_counts = running_sum.RunningSum.compute_sum, []
+    compute_sum, term_counts = running_sum.compute_sum, []
 
-    def count_added_terms(self, terms, *arguments):
+    def count_added_terms(codec, sums, terms, *arguments):
         if not terms[0][1].is_shard:
-            term_counts.append(len(self.terms))
-        return compute_sum(self, terms, *arguments)
+            term_counts.append(len(sums[0].terms))
+        return compute_sum(codec, sums, terms, *arguments)
 
-    monkeypatch.setattr(running_sum.RunningSum, "compute_sum", count_added_terms)
+    monkeypatch.setattr(weighted_sum, "compute_sum", count_added_terms)
     with Simulation(
         create_config(create_sites(8, 1), settings=SETTINGS, dense_value_count=2**16), 1
     ) as simulation:
@@ -49,18 +49,18 @@ def test_relay_with_several_inputs_sums_them_on_arrival(monkeypatch):
 
 
 def test_wrong_running_sum_is_not_committed_and_only_its_hub_is_named(monkeypatch):
-    accumulate_float32, timeline = running_sum.accumulate_float32, io.StringIO()
+    accumulate_codes, timeline = running_sum.accumulate_codes, io.StringIO()
     with Simulation(CONFIG, 1, timeline, True) as simulation:
         run_to_round(simulation, 1)
         simulation.run_for(1.0)
         host = find_host_with_role(simulation, "hub")
         host.has_had_hardware_fault = True
 
-        def accumulate_wrongly(total, coefficient, values):
+        def accumulate_wrongly(total, coefficients, rows):
             is_faulty = asyncio._get_running_loop() is host.loop
-            accumulate_float32(total, coefficient * (0.99 if is_faulty else 1), values)
+            accumulate_codes(total, [item * (0.99 if is_faulty else 1) for item in coefficients], rows)
 
-        monkeypatch.setattr(running_sum, "accumulate_float32", accumulate_wrongly)
+        monkeypatch.setattr(running_sum, "accumulate_codes", accumulate_wrongly)
         view = run_to_round(simulation, 2)
         monkeypatch.undo()
         simulation.finish()

@@ -48,7 +48,6 @@ FAILING_RUNS = {
     ("slow-links/slow-site-stated-rate-true", 3),
     ("capacity/sweep-50-percent", 7),
     ("capacity/sweep-70-percent", 7),
-    ("commit-gap/coordinator-loses-power-2-times", 9),
 }
 IS_OPEN_BUG = pytest.mark.xfail(raises=AssertionError, reason="listed in docs/guarantees.md")
 RUNS = [
@@ -89,7 +88,7 @@ def test_sweep_meets_its_limit_with_recorded_sample_counts(monkeypatch):
     assert not run_scenario(SCENARIOS["capacity/sweep-70-percent"], 7).failures
 
 
-@pytest.mark.parametrize("seed", [pytest.param(2, marks=IS_OPEN_BUG), 11])
+@pytest.mark.parametrize("seed", [2, 11])
 def test_neighbours_of_a_slow_importer_catch_up_in_time(seed):
     """The row ends before the deadline of promise P4. On these seeds, its relay is also the site's importer."""
     scenario = SCENARIOS["slow-links/relay-port-slow-after-acknowledgement"]

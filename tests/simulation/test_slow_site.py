@@ -1,15 +1,19 @@
 """The peers of a slow site share one link, so they must share their imports (promise P4)."""
 
 from collections import Counter
+from dataclasses import replace
 
 import msgspec
 import pytest
 
-from hubfleet.ledger.roster import Settings
+from hubfleet.ledger.roster import Precision, Settings
 from hubfleet.transport.channel import Envelope
 from simulator import FleetConfig, Simulation, Site, Violation, connection
 
 MODEL_BYTES = 10**6
+HAS_SIX_GATEWAYS = pytest.mark.xfail(
+    raises=(AssertionError, Violation), reason="only a stated rate limits them"
+)
 
 
 def create_config(slow_peer_count, model_seconds, settings, **options):
@@ -83,6 +87,22 @@ def test_slow_site_catches_up_in_time_with_the_packet_overhead_of_control_traffi
         assert measure_max_lag(simulation, simulation.hosts[-12:], 150) <= 60
 
 
+def test_slow_site_catches_up_in_time_in_the_compact_precision(monkeypatch):
+    """The links, the model's size and the packet overhead are those of the previous test."""
+    monkeypatch.setattr(connection, "UNSHAPED_FRAME_BYTES", 0)
+    monkeypatch.setattr(connection, "FRAME_OVERHEAD_BYTES", 160)
+    config = create_config(
+        12, 20, Settings(round_period=2.0, collect_timeout=2.0, precision=Precision.COMPACT)
+    )
+    with Simulation(
+        replace(config, coordinates_per_peer=4, dense_value_count=MODEL_BYTES // 4), 0
+    ) as simulation:
+        simulation.start_all()
+        simulation.wait_for_round(1)
+
+        assert measure_max_lag(simulation, simulation.hosts[-12:], 150) <= 60
+
+
 def test_deltas_in_memory_do_not_grow_with_the_lagging_sites():
     slow_sites = [Site(1, 100.0, 8 * MODEL_BYTES / 1e6 / seconds) for seconds in (3, 5, 9, 15)]
     config = FleetConfig(
@@ -104,8 +124,10 @@ def test_deltas_in_memory_do_not_grow_with_the_lagging_sites():
         assert 1 <= max(delta_counts) <= 3  # The third is that of the download in progress.
 
 
-@pytest.mark.xfail(raises=(AssertionError, Violation), reason="each peer paces its uploads, not the site")
-def test_site_with_a_saturated_uplink_and_a_fast_downlink_catches_up_in_time(monkeypatch):
+@pytest.mark.parametrize("has_rates_in_roster", [True, pytest.param(False, marks=HAS_SIX_GATEWAYS)])
+def test_site_with_a_saturated_uplink_and_a_fast_downlink_catches_up_in_time(
+    monkeypatch, has_rates_in_roster
+):
     monkeypatch.setattr(connection, "UNSHAPED_FRAME_BYTES", 0)  # Requests queue behind the uploads.
     monkeypatch.setattr(connection, "FRAME_OVERHEAD_BYTES", 160)
     config = FleetConfig(
@@ -115,6 +137,7 @@ def test_site_with_a_saturated_uplink_and_a_fast_downlink_catches_up_in_time(mon
         irregular_update_probability=0.0,
         coordinates_per_peer=100_000 // 15,
         chunk_count=16,
+        has_rates_in_roster=has_rates_in_roster,
     )
     with Simulation(config, 0) as simulation:
         simulation.start_all()

@@ -185,9 +185,6 @@ def test_peer_catches_up_although_a_ledger_page_outlasts_the_failure_timeout(mon
         simulation.run_until(lambda: (host.get_status().round or 0) >= 5, 60, "the catch-up")
 
 
-@pytest.mark.xfail(
-    reason="an upload that waited for the end of an outage counts as a measurement of the uplink"
-)
 def test_outage_does_not_lengthen_the_timeout_of_later_uploads():
     """The estimate is the time for which the next upload waits for a former hub whose disk hangs."""
     with run_fleet((2, 3, 3), 1e6, training_time=0.5, seed=1) as simulation:

@@ -240,7 +240,7 @@ def test_wrong_symbols_with_a_valid_checksum_are_left_out(monkeypatch):
 
     def encode_wrongly_on_two_peers(payloads, seed, symbol_count):
         symbols = encode_symbols(payloads, seed, symbol_count)
-        return symbols[::-1] if int.from_bytes(seed[-2:]) < 2 else symbols
+        return bytes(symbols)[::-1] if int.from_bytes(seed[-2:]) < 2 else symbols
 
     monkeypatch.setattr(symbol_store, "encode_symbols", encode_wrongly_on_two_peers)
     with run_fleet(12) as simulation:

@@ -1,10 +1,12 @@
 """Trainers that start in time for the round's opening, and rounds that do not wait for their last few peers."""
 
 import contextlib
+import math
 
 import pytest
 
 from hubfleet.ledger.roster import Settings
+from hubfleet.overlay.election import Status
 from hubfleet.runtime.tasks import get_time
 from simulator import Simulation, Site
 from simulator.large_fleet import scale_flow_control
@@ -204,6 +206,37 @@ def test_site_below_its_stated_rate_is_included_without_delaying_the_others():
             assert_prompt_round(simulation, number, simulation.hosts[:20], 12.0)
         wait_for_updates(simulation, 1, 1.0)
         assert_prompt_round(simulation, 4, simulation.hosts[20:], 64.0 + 12.0)
+
+
+def test_failover_does_not_renew_the_wait_for_a_site_below_its_stated_rate():
+    def measure_round(is_hub_lost):
+        with run_fleet((*LARGE_SITES[:3], Site(1, 10.0, 100.0))) as simulation:
+            simulation.network.site_ports[3].uplink.set_rate(0.1)
+            simulation.run_for(10.0)
+            coordinator, *_ = simulation.find_hosts_with_role("coordinator")
+            hub = next(host for host in simulation.find_hosts_with_role("hub") if host is not coordinator)
+            plan = coordinator.peer.components.current_plan
+            simulation.run_until(lambda: plan.flush_time < math.inf, 100, "the flush time")
+            simulation.run_for(max(plan.flush_time, plan.open_time) + 2.5 - coordinator.loop.time())
+            if is_hub_lost:
+                hub.lose_power()
+            latencies = measure_latencies(simulation, 2)
+            return max(latencies[host.name, 1] for host in simulation.hosts[:20] if host is not hub)
+
+    assert measure_round(True) - measure_round(False) <= 3.0
+
+
+def test_stalls_before_the_opening_do_not_lower_the_rank_of_a_coordinator():
+    with run_fleet(SMALL_SITES) as simulation:
+        simulation.run_for(10.0)
+        (coordinator,) = simulation.find_hosts_with_role("coordinator")
+        for _ in range(10):
+            coordinator.pause()
+            simulation.run_for(0.5)
+            coordinator.resume()
+            simulation.run_for(2.0)
+        simulation.wait_for_round(2, simulation.hosts)
+        assert coordinator.peer.components.elevator.current.build_cache().sender.status != Status.OVERLOADED
 
 
 @pytest.mark.parametrize("seed", range(FIRST_TIMED_TRAINING_SEED, FIRST_TIMED_TRAINING_SEED + 9, 3))

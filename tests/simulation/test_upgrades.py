@@ -203,7 +203,6 @@ def test_box_that_has_lost_its_release_starts_no_later_one():
             simulation.run_for(10)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the store does not name its release")
 def test_box_that_has_lost_its_release_and_its_proof_starts_no_later_one():
     with Simulation(CONFIG) as simulation:
         stage_release(simulation).submit_order(host := simulation.hosts[0], RELEASE)

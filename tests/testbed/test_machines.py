@@ -195,6 +195,36 @@ load = {kind = "trainer", training_range_seconds = [0.1, 0.2], warm_up_round_cou
     assert 0 < float(cells["limit, s"][0]) < report["longest_commit_gap_seconds"]
 
 
+@pytest.mark.usefixtures("require_namespaces")
+def test_link_faults_act_on_the_machine_with_the_modem(tmp_path: Path) -> None:
+    scenario_text = """
+fleet = {peer_count = 6, site_count = 6, uplink_mbit = 20, downlink_mbit = 20}
+settings = {round_period = 0.5, collect_timeout = 5, heartbeat_interval = 1.0}
+load = {kind = "trainer"}
+faults = [
+    {action = "partition", target = "sites", sites = ["site004"], round = 3, duration_round_count = 3},
+    {action = "throttle", target = "sites", sites = ["site002"], round = 3, duration_round_count = 1},
+    {action = "starve", target = "sites", sites = ["site000"], factor = 0.5, round = 3, duration = 2},
+]
+"""
+    # The machine of site004 learns of the commits through its other site.
+    with ExitStack() as stack:
+        machines = LoopbackMachines(tmp_path, scenario_text, stack)
+        for host in HOSTS:
+            machines.start_runner(host)
+        wait_until(lambda: len(machines.list_events(FaultEnded)) == 3)
+        machines.collect_records()
+
+    faults = {fault["action"]: fault for fault in machines.check_records()["faults"]}
+
+    assert {action: fault["peer_count"] for action, fault in faults.items()} == dict.fromkeys(
+        ("partition", "throttle", "starve"), 1
+    )
+    heal_time = next(event.time for event in machines.list_events(FaultEnded) if event.fault_index == 0)
+    reports = [event for event in machines.list_events(Reported) if event.time < heal_time]
+    assert max(event.round or 0 for event in reports if event.peer == "site004-000") < 5
+
+
 @pytest.fixture(scope="module")
 def synthetic_run(tmp_path_factory: pytest.TempPathFactory) -> LoopbackMachines:
     with ExitStack() as stack:
@@ -305,7 +335,7 @@ def test_inventory_marks_the_sites_behind_nat_as_outbound_only() -> None:
     assert {row.uplink_mbit for row in rows if not row.outbound_only} == {100, 500}
 
 
-@pytest.mark.parametrize(("name", "message"), [("small", "load.kind"), ("f3-sites-1000", "faults.0")])
+@pytest.mark.parametrize(("name", "message"), [("small", "load.kind"), ("f2-sites-1000", "faults.0")])
 def test_scenario_that_needs_central_control_is_refused(name: str, message: str) -> None:
     with pytest.raises(ConfigurationError, match=message):
         validate_scenario(read_scenario(SCENARIO_DIRECTORY / f"{name}.toml"))

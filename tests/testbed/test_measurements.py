@@ -70,6 +70,20 @@ def test_phases_without_observations_still_add_up_to_the_round() -> None:
     assert phases == {"idle": 1, "train": 9, "wait": 0, "upload": 0, "combine": 80, "vote": 0, "spread": None}
 
 
+def test_others_exclude_slowed_fits_and_the_peers_of_a_fault() -> None:
+    history = create_history()
+    history.slowed_fits = {("c", 0), ("a", 1)}
+    history.faults = [
+        FaultEvent("starve", "hub", ["b"], 1, 100.0),
+        FaultEvent("kill", "hub", ["a"], 2, 200.0),
+    ]
+
+    summary = Measurements(history, range(1, 2), MODEL_SIZE).summarize_updates()
+
+    assert summary["others_latency_seconds"]["max"] == summary["others_latency_seconds"]["p50"] == 88
+    assert (summary["others_on_time_share"], summary["others_share"]) == (1, 1 / 3)
+
+
 def test_latency_usage_and_link_seconds() -> None:
     summary = summarize_history(create_history())
 

@@ -8,7 +8,13 @@ import pytest
 import safetensors.numpy
 
 from hubfleet.training.trainer import FitContext
-from testbed.workload import SeededTrainer, build_shapes, compute_training_seconds, create_seeded_model
+from testbed.workload import (
+    SeededTrainer,
+    Stragglers,
+    build_shapes,
+    compute_training_seconds,
+    create_seeded_model,
+)
 
 PARAMETER_COUNT = 1_000_000
 
@@ -64,6 +70,16 @@ def test_training_time_is_fixed_by_peer_and_varies_by_a_tenth():
     assert 5.4 < means.min() < 8 and 64 < means.max() < 72.6
     variations = seconds.max(axis=1) / seconds.min(axis=1)
     assert variations.min() > 1.1 and variations.max() <= 1.1 / 0.9
+
+
+def test_hung_trainers_stay_hung_and_slow_fits_are_drawn_in_each_round():
+    stragglers = Stragglers(hung_share=0.1, slow_share=0.1, first_round=3)
+    factors = np.array([[stragglers.compute_slowdown(0, f"p{i}", r) for r in range(22)] for i in range(200)])
+
+    assert (factors[:, :2] == 1).all()
+    is_hung, is_slow = factors[:, 2:] > 5, factors[:, 2:] == 5
+    assert 10 < is_hung.all(axis=1).sum() == is_hung.any(axis=1).sum() < 30
+    assert 0.07 < is_slow.mean() < 0.11 and is_slow.sum(axis=1).max() < 10
 
 
 def test_trainer_takes_and_reports_its_training_time():

@@ -9,6 +9,7 @@ import weakref
 
 import pytest
 
+from hubfleet.storage.disk import BulkQueue
 from hubfleet.storage.local_disk import MAX_THREAD_COUNT, LocalDisk
 
 
@@ -168,15 +169,18 @@ def test_file_is_shared_while_it_is_linked(disk, tmp_path):
 def test_burst_of_bulk_work_delays_no_other_call(disk):
     async def run_beside_burst():
         release = threading.Event()
-        burst = asyncio.gather(*(disk.run_bulk(release.wait) for _ in range(2 * MAX_THREAD_COUNT)))
+        burst = asyncio.gather(
+            *(disk.run_bulk(release.wait, BulkQueue.SHARDS) for _ in range(2 * MAX_THREAD_COUNT))
+        )
         await asyncio.sleep(0)
         try:
-            return await asyncio.wait_for(disk.run(lambda: 1), 60)
+            others = asyncio.gather(disk.run(lambda: 1), disk.run_bulk(lambda: 2, BulkQueue.RELAY_INPUTS))
+            return await asyncio.wait_for(others, 60)
         finally:
             release.set()
             await burst
 
-    assert asyncio.run(run_beside_burst()) == 1
+    assert asyncio.run(run_beside_burst()) == [1, 2]
 
 
 def test_failed_fsync_names_its_path(tmp_path, monkeypatch):

@@ -1,4 +1,4 @@
-"""`hubfleet updates` while a round commits."""
+"""`hubfleet updates` while a round commits, and the cells of `hubfleet rounds`."""
 
 from types import SimpleNamespace
 from unittest.mock import Mock
@@ -70,3 +70,11 @@ def test_missing_round_is_an_error_after_the_other_rounds_are_listed(command, as
     output = capsys.readouterr().out
     assert "marker1" in output and "marker3" in output
     assert str(caught.value).endswith("unavailable rounds: 2")
+
+
+@pytest.mark.parametrize(("seconds", "expected"), [(0.04, None), (0.06, "north in disseminate")])
+def test_round_names_no_site_for_a_phase_that_is_printed_as_zero(seconds, expected):
+    times = RoundTimes(1.0, seconds, {"disseminate": seconds}, "disseminate", ["north"])
+    cells = history._format_round(RoundView(1, "", "", "", [], [], {}, [], []), times)
+
+    assert dict(zip(history.ROUND_COLUMNS, cells, strict=True))["WAITED FOR"] == expected

@@ -120,6 +120,11 @@ def _list_throughput_scenarios() -> Iterator[Scenario]:
                 config, settings=compact_settings, coordinates_per_peer=4, dense_value_count=2**17
             )
             yield replace(_create_throughput_scenario(f"{name}-compact", fleet, 8), chunk_count=16)
+            if percent == 100:
+                loops = _create_throughput_scenario(
+                    f"{name}-client-loops-compact", fleet, 8, UseClientLoops()
+                )
+                yield replace(loops, chunk_count=16)
 
 
 def _list_reference_scenarios() -> Iterator[Scenario]:

@@ -173,10 +173,11 @@ class BatchBarrier:
         while expected:
             skipped = self._routes.get_skipped()
             expected[:] = [peer_id for peer_id in expected if peer_id not in skipped]
-            if any(await run_concurrently([ask_peer(peer_id) for peer_id in expected[:width]])):
-                await asyncio.sleep(PROBE_HEARTBEATS * context.heartbeat_interval)
-            else:
+            if not any(await run_concurrently([ask_peer(peer_id) for peer_id in expected[:width]])):
                 width = min(2 * width, MAX_PROBE_WIDTH)
+                continue
+            interval = asyncio.sleep(PROBE_HEARTBEATS * context.heartbeat_interval, False)
+            await (interval if flushed.is_set() else run_until_first(interval, flushed.wait()))
 
     async def _serve_probe(self, sender: int, request: IsContributing, payload: Buffer) -> Reply:
         return self.get_contribution(request.base_round), b""

@@ -64,7 +64,7 @@ class VectorCodec:
             chunk = self.chunk_codec.encode(index, part, rounding, clears_tied_copies=is_update)
             encoded.append(chunk.data)
             if is_measured and len(chunk.data):
-                cells += self.calculator.measure_range(index * self.chunk_layout.chunk_size, chunk.values)
+                cells += self.calculator.measure_range(index * self.chunk_layout.chunk_size, chunk.pieces)
                 variances += chunk.variances
         if is_measured:
             checksum = Checksum.from_cells(cells, variances=variances)

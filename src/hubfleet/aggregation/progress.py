@@ -9,6 +9,7 @@ from hubfleet.context import PeerContext
 from hubfleet.overlay.plan import CurrentPlan
 from hubfleet.runtime.tasks import get_time
 
+HUNG_COUNT = -1  # In place of the count of a peer with an overdue disk operation.
 MAX_HELD_ROUND_COUNT = 2
 CONGESTED_LAN_SECONDS = 0.5
 MAX_PLAN_AGE_HEARTBEATS = 1.5
@@ -65,7 +66,7 @@ class StallMonitor:
     def check_progress(self, count: int) -> bool:
         """Call once per heartbeat. Return whether count has changed, or raise TimeoutError if the replica stalls.
 
-        The timeout runs while a plan collects updates, once the vector has missed a commit.
+        The timeout runs while a plan collects updates, once the vector has missed a commit, and always at HUNG_COUNT.
         It stops while no heartbeat confirms the plan: the site's link may be down, which stalls every replica.
         A long outage restarts it, but only once for each count, or repeated outages would keep a stalled replica.
         """
@@ -79,7 +80,8 @@ class StallMonitor:
         if is_outage and self._stalled_seconds and self._may_restart_timeout:  # The replica must dial again.
             self._stalled_seconds, self._may_restart_timeout = 0.0, False
         is_collecting = current_plan.plan and plan_age < MAX_PLAN_AGE_HEARTBEATS * context.heartbeat_interval
-        if is_collecting and ledger.round > self._progress_round and not ledger.roster.is_paused:
+        is_late = is_collecting and ledger.round > self._progress_round
+        if (is_late or count == HUNG_COUNT) and not ledger.roster.is_paused:
             self._stalled_seconds += context.heartbeat_interval
         if self._stalled_seconds > STALL_TIMEOUT_FACTOR * context.settings.failure_timeout:
             raise TimeoutError(f"the holder has made no progress for {self._stalled_seconds:.0f} s")

@@ -63,8 +63,6 @@ class ReduceShard(Message, frozen=True):
     groups: Annotated[tuple[tuple[ShardMap, Terms], ...], msgspec.Meta(min_length=1)]
     checksum: Checksum
     """Of the whole mean."""
-    round_inputs: RoundInputs | None
-    """Only the first hubs keep them for a successor, since they grow with the fleet."""
     step_ratio: Annotated[float, msgspec.Meta(gt=0)] | None = None
     """None in the exact precision."""
     server_step: ServerStep | None = None
@@ -82,12 +80,6 @@ class Shard(Message, frozen=True):
     checksum: Checksum | None = None
     """Of the decoded chunks, with the variances of the hub's rounding. None if they are the exact mean."""
     lacks_last_change: bool = False
-
-
-class ReadInputs(Message, frozen=True):
-    """Answered with the RoundInputs of plan_id, or None. Any answer also shows that the peer is alive."""
-
-    plan_id: int
 
 
 class SumChunks(Message, frozen=True):
@@ -125,27 +117,18 @@ class ShardReducer:
         publish_shard: Callable[[int, int, Sequence[Buffer]], None],
     ) -> None:
         """publish_shard receives the round, the first chunk's index and the encoded chunks of each shard."""
-        self._requests: dict[int, ReduceShard] = {}
-        """Those of the open round, by plan id."""
         self._job: tuple[ReduceShard, asyncio.Task[Shard | Exception]] | None = None
         self._context = context
         self._vector_store = vector_store
         self._publish_shard = publish_shard
         context.ledger_changed.subscribe(self._on_ledger_changed)
         context.messenger.serve(ReduceShard, self._serve_shard)
-        context.messenger.serve(ReadInputs, self._serve_inputs)
         context.messenger.serve(SumChunks, self._serve_sum)
 
     def _on_ledger_changed(self) -> None:
-        latest_round = self._context.ledger.round
-        self._requests = {key: item for key, item in self._requests.items() if item.round > latest_round}
-        if self._job and self._job[0].round <= latest_round:
+        if self._job and self._job[0].round <= self._context.ledger.round:
             self._job[1].cancel()
             self._job = None
-
-    async def _serve_inputs(self, sender: int, request: ReadInputs, payload: Buffer) -> Reply:
-        known = self._requests.get(request.plan_id)
-        return known.round_inputs if known else None, b""
 
     async def _serve_shard(self, sender: int, request: ReduceShard, payload: Buffer) -> Reply:
         """A repeated request joins the computation in progress, and any other replaces it."""
@@ -154,9 +137,7 @@ class ShardReducer:
         is_placed = all(chunk_layout.is_valid_shard_map(shard_map) for shard_map, _ in request.groups)
         if not is_placed or not self._vector_store.calculator.is_well_formed(request.checksum):
             raise RefusedError("the checksum or a placement does not fit the vector")
-        if request.round_inputs:
-            self._requests[request.round_inputs.plan_id] = request
-        computation = msgspec.structs.replace(request, round_inputs=None, is_confirmed=True)
+        computation = msgspec.structs.replace(request, is_confirmed=True)
         if self._job is None or self._job[0] != computation:
             if self._job:
                 self._job[1].cancel()

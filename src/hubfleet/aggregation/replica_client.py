@@ -66,6 +66,7 @@ class ReplicaClient:
         Return the keys that the replica declines, or none if it fails or stalls.
         """
         context, base_round, progress = self._context, vector.manifest.base_round, self._transfers.progress
+        await self._routes.wait_for_site_start()
         replica, start_time = replicas[0], get_time()
 
         async def repeat_offer() -> list[UpdateKey]:

@@ -1,5 +1,6 @@
 """Chooses the peers that a vector goes to next, and avoids those that have just failed."""
 
+import asyncio
 import contextlib
 from collections.abc import Callable, Collection
 
@@ -14,6 +15,7 @@ from hubfleet.runtime.tasks import get_time
 from hubfleet.transport.channel import Message, RefusedError
 
 SUSPICION_TIMEOUT_FACTOR = 10  # In failure timeouts, for a peer whose failure took a timeout to notice.
+SITE_START_HEARTBEATS = 0.5
 REMOTE_REPLICA_COUNT = 3
 CACHED_TREE_COUNT = 4
 STANDBY_COUNT = 8
@@ -49,6 +51,12 @@ class Routes:
             if len(self._trees) > CACHED_TREE_COUNT:
                 del self._trees[next(iter(self._trees))]
         return self._trees[key]
+
+    async def wait_for_site_start(self) -> None:
+        """A site's peers return together, and a vector that bypasses a starting one takes the uplink a second time."""
+        delay = SITE_START_HEARTBEATS * self._context.heartbeat_interval
+        if not self.list_site_neighbours() and 0 <= (seconds := get_time() - self._links.start_time) < delay:
+            await asyncio.sleep(delay - seconds)
 
     def suspect(self, peer_id: int, error: OSError, start_time: float) -> None:
         """Avoid peer_id after a failed request. A quick failure is cheap to repeat, a timeout is not."""
@@ -133,6 +141,8 @@ class Routes:
             neighbours += self.list_standby_groups(context.peer_id, base_round)[2]
             replicas = remote_replicas + neighbours
         # A neighbour is known to be reachable now, so an old failure does not rule it out for long.
+        # One that has just failed comes last, since it is preferred again after a heartbeat.
+        neighbours.sort(key=lambda item: item in self._suspects and not self.has_timed_out(item))
         return [peer_id for peer_id in replicas if peer_id not in skipped] or neighbours
 
     def list_likely_replicas(self, peer_id: int, base_round: int) -> list[int]:

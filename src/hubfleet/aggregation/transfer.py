@@ -11,7 +11,7 @@ import msgspec
 
 from hubfleet.aggregation.authorship import verify_signatures
 from hubfleet.aggregation.manifest import Manifest
-from hubfleet.aggregation.progress import RelayProgress
+from hubfleet.aggregation.progress import HUNG_COUNT, RelayProgress
 from hubfleet.aggregation.site_tree import FAN_IN
 from hubfleet.aggregation.vector_store import Entry, VectorKind, VectorStore
 from hubfleet.aggregation.weighted_sum import WeightedSum
@@ -372,7 +372,7 @@ class Transfers:
         if entry.is_complete and await self._run_while_writable(self._vector_store.is_stored(entry)):
             # The count also grows for a vector of the same base round that left before the disk hung.
             is_hung = self._vector_store.has_overdue_operation()
-            count = 0 if is_hung else self.progress.read_count(manifest.base_round)
+            count = HUNG_COUNT if is_hung else self.progress.read_count(manifest.base_round)
             return OfferReply(True, progress_count=count, site_upload=self.site_upload), b""
         return OfferReply(False, encode_bitmap(make_bitmap(list(entry.digests)))), b""
 

@@ -311,7 +311,7 @@ class Upload:
                 await self._transfers.push_chunks(self._vector, owner, chunks, update_chunks)
             except OSError as error:
                 logger.debug("peer %d does not take a shard: %s", owner, error)
-                self._last_submission = None
+                self._last_submission, self._is_link_bound = None, False
                 self._failing_owners.add(owner)
                 mismatch_count += str(error) == CHECKSUM_ERROR_REASON
                 # One mismatch may be this peer's fault, and so may a mismatch at every hub.

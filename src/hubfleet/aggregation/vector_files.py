@@ -33,7 +33,6 @@ from hubfleet.storage.durable import (
     decode_with_checksum,
     encode_with_checksum,
 )
-from hubfleet.transport.pacer import MAX_REQUEST_BYTES
 
 logger = logging.getLogger(__name__)
 
@@ -41,8 +40,10 @@ FIRST_SYNCING_STORE_VERSION = 3
 """Earlier versions named the file of an update before its fsync."""
 UPDATE_DIRECTORY = "updates"
 CHECKSUM_ERROR_REASON = "the vector does not match its checksum"
-MAX_RUNNING_SUM_BYTES = 160 * 2**20
-"""A running sum has twice the size of its chunk. Further chunks are summed when their sum is due."""
+MAX_VERIFIED_BYTES = 4 * 2**20  # Of decoded values at a time. Their 8-bit codes fit the L2 cache.
+MAX_RUNNING_SUM_BYTES = 220 * 2**20
+"""For the shards, and again for a relay's inputs. Further chunks are decoded again when their sum is due.
+A relay of a larger vector keeps none, since few of its inputs would fit."""
 
 
 class ReadBackError(CorruptionError):
@@ -81,7 +82,6 @@ class Entry:
     state: EntryState = EntryState.EMPTY
     is_loaded: bool = False
     """This update was read from the disk, so an earlier process may have acknowledged it."""
-    is_summed_on_arrival: bool = False
     is_unreadable: bool = False
     """The latest read has failed without showing damage, or hangs."""
     pending_rewrite: Callable[["Entry"], None] | None = None
@@ -122,8 +122,8 @@ class VectorFiles:
 
     def __init__(self, disk: Disk, codec: VectorCodec, peer_id: int) -> None:
         self.can_read = True
-        self.running_sums: dict[tuple[bool, int], RunningSum[Entry]] = {}
-        """By Entry.is_shard and the chunk index."""
+        self.running_sums: dict[tuple[bool, int, int], RunningSum[Entry]] = {}
+        """By Entry.is_shard, the base round and the chunk index."""
         self._peer_id = peer_id
         self._disk = disk
         self._codec = codec
@@ -147,13 +147,14 @@ class VectorFiles:
     def _verify_chunks(self, entry: Entry, chunks: range) -> None:
         """Read back those of chunks that are whole, so that a wrong or unreadable one is never confirmed."""
         codec, chunk_layout, checksum = self._codec, entry.chunk_layout, entry.manifest.get_checksum()
+        is_own_update = entry.kind == VectorKind.UPDATE and entry.manifest.updates[0].peer == self._peer_id
         whole = [
             index
             for index in chunks
             if all(map(entry.digests.__contains__, chunk_layout.get_blocks(range(index, index + 1))))
         ]
         while whole:
-            chunks = codec.chunk_layout.pop_chunks(whole, MAX_REQUEST_BYTES)
+            chunks = codec.chunk_layout.pop_chunks(whole, MAX_VERIFIED_BYTES)
             try:
                 data = self.read_blocks(entry, chunk_layout.get_blocks(chunks))
             except OSError as error:
@@ -163,23 +164,25 @@ class VectorFiles:
             with self._verification_lock, suppress(CorruptChunkError):
                 pieces = codec.decode_pieces(chunks, chunk_layout.split_chunks(chunks, data))
                 if codec.matches_checksum(chunks, pieces, checksum):
-                    if entry.is_summed_on_arrival:
+                    if not is_own_update:
                         self._add_to_running_sums(entry, pieces)
                     entry.verified_chunks.update(chunks)
                     continue
-            if entry.kind == VectorKind.UPDATE and entry.manifest.updates[0].peer == self._peer_id:
+            if is_own_update:
                 self.can_read = False
                 raise ReadBackError("the encoding of its own update does not match its checksum")
             raise CorruptionError(CHECKSUM_ERROR_REASON)
 
     def _add_to_running_sums(self, entry: Entry, pieces: list[Piece]) -> None:
         sums, size = self.running_sums, self._codec.chunk_layout.chunk_size
+        is_shard = entry.is_shard
+        byte_count = sum(item.byte_count for key, item in sums.copy().items() if key[0] == is_shard)
+        if max(byte_count, 0 if is_shard else self._codec.layout.vector_size) > MAX_RUNNING_SUM_BYTES:
+            return
         for index, group in itertools.groupby(pieces, lambda piece: piece.extent.start // size):
-            chunk, running_sum = list(group), sums.get(key := (entry.is_shard, index))
-            if any(piece.step for piece in chunk) and (
-                running_sum or 2 * size * len(sums) < MAX_RUNNING_SUM_BYTES
-            ):
-                running_sum = running_sum or sums.setdefault(key, RunningSum(self._codec, index))
+            chunk, key = list(group), (is_shard, entry.manifest.base_round, index)
+            if any(piece.step for piece in chunk):
+                running_sum = sums.get(key) or sums.setdefault(key, RunningSum(self._codec, index))
                 running_sum.add_term(entry, entry.manifest.sample_count, chunk)
 
     def read_blocks(self, entry: Entry, blocks: range) -> bytes:

@@ -42,7 +42,7 @@ from hubfleet.model.layout import Layout
 from hubfleet.overlay.plan import PHASE_ONE_HEARTBEATS, CurrentPlan, is_large_plan
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import ResultT, Signal, get_time, run_until_first
-from hubfleet.storage.disk import is_out_of_space
+from hubfleet.storage.disk import BulkQueue, is_out_of_space
 from hubfleet.storage.durable import (
     TEMPORARY_SUFFIX,
     CorruptionError,
@@ -57,7 +57,6 @@ __all__ = ["CHECKSUM_ERROR_REASON", "UPDATE_DIRECTORY", "Entry", "VectorKind", "
 logger = logging.getLogger(__name__)
 
 SCRATCH_DIRECTORY = "scratch"
-MIN_SUMMED_INPUT_COUNT = 3
 GARBAGE_COLLECTION_HEARTBEATS = 10
 UPDATE_CHECK_HEARTBEATS = 2
 MAX_RELOAD_HEARTBEATS = 32
@@ -236,23 +235,8 @@ class VectorStore:
             directory = UPDATE_DIRECTORY if kind == VectorKind.UPDATE else SCRATCH_DIRECTORY
             entry = Entry(manifest, kind, f"{directory}/{self._file_count}{TEMPORARY_SUFFIX}", chunk_layout)
             self.entries[entry.key] = entry
-            self._select_summed_entries(entry)
         entry.used_time = get_time()
         return entry
-
-    def _select_summed_entries(self, new_entry: Entry) -> None:
-        """A relay with few inputs saves less time by a running sum than the page faults of its memory take."""
-        if new_entry.is_shard:
-            new_entry.is_summed_on_arrival = True
-            return
-        inputs = [
-            item
-            for item in self.entries.values()
-            if not (item.is_shard or self.is_own_update(item))
-            and item.manifest.base_round == new_entry.manifest.base_round
-        ]
-        for item in inputs:
-            item.is_summed_on_arrival = len(inputs) >= MIN_SUMMED_INPUT_COUNT
 
     def is_own_update(self, entry: Entry) -> bool:
         return entry.kind == VectorKind.UPDATE and entry.manifest.updates[0].peer == self._context.peer_id
@@ -284,6 +268,7 @@ class VectorStore:
         is_own_update = self.is_own_update(entry)
         # Received vectors leave space for this peer's own update.
         own_bytes = 0 if is_own_update else self.update_size
+        queue = BulkQueue.SHARDS if entry.is_shard else BulkQueue.RELAY_INPUTS
 
         def sync_update() -> None:
             disk.sync_file(entry.path)
@@ -315,7 +300,7 @@ class VectorStore:
                     return error
                 return None
             try:
-                await self.run_on_disk(write_blocks, is_bulk=entry.is_shard)
+                await self.run_on_disk(write_blocks, None if is_own_update else queue)
                 entry.used_time = get_time()
                 if is_update and not self.contains(entry):  # With its final name, the file would stay.
                     return None
@@ -356,7 +341,7 @@ class VectorStore:
         timeout = QUARANTINE_TIMEOUT_FACTOR * self._context.settings.failure_timeout
         return get_time() < self._space_error_time + timeout
 
-    async def run_on_disk(self, function: Callable[[], ResultT], is_bulk: bool = False) -> ResultT:
+    async def run_on_disk(self, function: Callable[[], ResultT], queue: BulkQueue | None = None) -> ResultT:
         """Like Disk.run. If function takes long, a write of the state file shows whether the disk hangs.
 
         After the disk timeout, no update counts as readable.
@@ -376,7 +361,7 @@ class VectorStore:
         probe_timer = loop.call_later(settings.failure_timeout, mark_overdue)
         hang_timer = loop.call_later(compute_disk_timeout(settings), mark_hung)
         try:
-            return await (disk.run_bulk if is_bulk else disk.run)(function)
+            return await (disk.run_bulk(function, queue) if queue else disk.run(function))
         finally:
             self._hung_timers.discard(hang_timer)
             self._overdue_timers.discard(probe_timer)
@@ -434,12 +419,13 @@ class VectorStore:
             else:
                 self.changed.notify()
 
-    def take_running_sums(self, entries: Sequence[Entry], chunks: range) -> dict[int, RunningSum[Entry]]:
-        """Return the useful ones by chunk index. A relay sums its inputs once, and a hub may be asked again."""
-        sums, is_shard, useful = self._files.running_sums, entries[0].is_shard, {}
-        for index in chunks:
-            if (item := sums.get((is_shard, index))) and self._is_current(item) and item.saves_reads(entries):
-                useful[index] = item if is_shard else sums.pop((is_shard, index))
+    def take_running_sums(self, entries: Sequence[Entry], index: int) -> list[RunningSum[Entry]]:
+        """Return the useful ones of chunk index. A relay sums its inputs once, and a hub may be asked again."""
+        sums, is_shard, useful = self._files.running_sums, entries[0].is_shard, []
+        for base_round in sorted({entry.manifest.base_round for entry in entries}):
+            item = sums.get(key := (is_shard, base_round, index))
+            if item and self._is_current(item) and item.saves_reads(entries):
+                useful.append(item if is_shard else sums.pop(key))
         return useful
 
     def _is_current(self, running_sum: RunningSum[Entry]) -> bool:

@@ -12,6 +12,7 @@ import msgspec
 
 from hubfleet.aggregation.encoding import WrongSumError
 from hubfleet.aggregation.manifest import Manifest
+from hubfleet.aggregation.running_sum import compute_sum
 from hubfleet.aggregation.vector_store import Entry, VectorStore
 from hubfleet.codec.checksum import Checksum, join_checksums
 from hubfleet.codec.quantization import Rounding
@@ -43,6 +44,8 @@ class WeightedSum:
     async def encode(self, store: VectorStore, step_ratio: float | None) -> Self:
         """Return this vector with its chunk sizes, rounded to step_ratio if given. See sum_chunks for errors."""
         if step_ratio is None and len(self.terms) == 1:
+            for index in store.chunk_layout.chunks:  # Frees the codes.
+                store.take_running_sums([self.terms[0][1]], index)
             return self
         # The seed follows from the terms, so a peer that replaces this one can resume its upload.
         rounding = Rounding(step_ratio, self.manifest.id) if step_ratio else None
@@ -104,13 +107,14 @@ async def sum_chunks(
     finish: Callable[[range, Buffer], ResultT],
 ) -> ResultT:
     """Return finish(chunks, the weighted sum of chunks), computed in a thread. Raises OSError or WrongSumError."""
-    codec, running_sums = store.codec, store.take_running_sums([entry for _, entry in terms], chunks)
+    codec, entries = store.codec, [entry for _, entry in terms]
+    running_sums = {index: sums for index in chunks if (sums := store.take_running_sums(entries, index))}
 
     def add_terms(run: range, read_chunks: Callable[[Entry, range], bytes]) -> Buffer:
         if not any(entry.chunk_layout.measure_chunks(run) for _, entry in terms):
             return bytes(codec.chunk_layout.measure_chunks(run))
-        if running_sum := running_sums.get(run.start):
-            total = running_sum.compute_sum(terms, checksum.variances, read_chunks)
+        if run.start in running_sums:
+            total = compute_sum(codec, running_sums[run.start], terms, checksum.variances, read_chunks)
             return codec.add_terms(run, [(1.0, total)], checksum, is_single=True)
         decoded = (
             (coefficient, codec.decode_stream(entry.chunk_layout, run, read_chunks(entry, run)))

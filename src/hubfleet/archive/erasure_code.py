@@ -22,6 +22,7 @@ REQUIRED_SYMBOL_COUNT = BLOCK_COUNT + 32
 """Each spare symbol halves the probability of a rank below BLOCK_COUNT."""
 STRIPE_WIDTH = 512
 STRIPE_BYTES = BLOCK_COUNT * STRIPE_WIDTH
+GROUP_SIZE = 24  # The blocks of so many symbols fit the L2 cache. It is no part of the format.
 
 ByteMatrix: TypeAlias = NDArray[np.uint8]
 
@@ -36,16 +37,21 @@ def _select_blocks(seed: bytes, symbol_count: int) -> NDArray[np.intp]:
     return np.array(words % BLOCK_COUNT, np.intp).reshape(symbol_count, DEGREE)
 
 
-def encode_symbols(payloads: Sequence[Buffer], seed: bytes, symbol_count: int) -> bytes:
+def encode_symbols(payloads: Sequence[Buffer], seed: bytes, symbol_count: int) -> memoryview:
     """Return the first symbol_count symbols of seed, concatenated."""
-    indexes, columns = _select_blocks(seed, symbol_count).T, []
+    indexes, column = _select_blocks(seed, symbol_count), 0
+    groups = {row: indexes[row : row + GROUP_SIZE].T.copy() for row in range(0, symbol_count, GROUP_SIZE)}
+    symbols = np.empty((symbol_count, sum(compute_symbol_size(len(item)) for item in payloads)), np.uint8)
     for payload in payloads:
         for start in range(0, len(payload), STRIPE_BYTES):
             stripe = np.frombuffer(payload, np.uint8)[start : start + STRIPE_BYTES]
             if padding_size := -len(stripe) % BLOCK_COUNT:
                 stripe = np.concatenate([stripe, np.zeros(padding_size, np.uint8)])
-            columns.append(np.bitwise_xor.reduce(stripe.reshape(BLOCK_COUNT, -1).take(indexes, axis=0)))
-    return np.hstack(columns).tobytes()
+            blocks = stripe.reshape(BLOCK_COUNT, -1)
+            output, column = symbols[:, column : column + blocks.shape[1]], column + blocks.shape[1]
+            for row, group in groups.items():
+                output[row : row + GROUP_SIZE] = np.bitwise_xor.reduce(blocks.take(group, axis=0))
+    return symbols.reshape(-1).data
 
 
 def _invert_rows(rows: NDArray[np.intp]) -> ByteMatrix:

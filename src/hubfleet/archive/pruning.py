@@ -146,7 +146,7 @@ class Pruner:
         """A slow peer may finish its download, or rounds could expire faster than it catches up (promise P4)."""
         return (
             round_number < min(self._disseminator.held_round, self._store.get_published_round())
-            and bool(self._store.list_models(round_number))
+            and self._store.has_model_files(round_number)
             and self._context.ledger.is_pruned(round_number)
             and not self._disseminator.server.is_being_served(round_number)
         )

@@ -47,7 +47,7 @@ class RepairProxy:
     async def read_chunk(self, replica: int, request: ReadModel) -> tuple[float, Buffer]:
         """Return the answer to ReadForRepair. Raises OSError."""
         context, message = self._context, ReadForRepair(replica, request)
-        gateways = select_gateways(context.site_peer_ids, context.ledger.record.live_peers)
+        gateways = select_gateways(context.roster, context.site_peer_ids, context.ledger.record.live_peers)
         usable = (item for item in gateways if self._retry_times.get(item, -math.inf) <= get_time())
         proxy = context.peer_id if context.is_in_site(replica) else next(usable, context.peer_id)
         if proxy == context.peer_id:

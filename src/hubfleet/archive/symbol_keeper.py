@@ -17,6 +17,7 @@ from hubfleet.archive.symbol_transfer import SymbolTransfer
 from hubfleet.context import PeerContext
 from hubfleet.dissemination.disseminator import ModelDisseminator
 from hubfleet.errors import UnavailableError
+from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, get_time, run_concurrently
 from hubfleet.store.round_store import RoundStore
 
@@ -129,7 +130,7 @@ class SymbolKeeper:
             delay = min(get_time() - first_time, compute_grace_period(self._context.settings))
             self._failures[round_number] = first_time, get_time() + delay
 
-    async def _obtain_file(self, round_number: int, may_fetch: bool) -> tuple[int, bytes]:
+    async def _obtain_file(self, round_number: int, may_fetch: bool) -> tuple[int, Buffer]:
         """Return the symbol count and the content of a new file. Raises OSError or UnavailableError."""
         context, transfer = self._context, self._transfer
         member_count = max(MIN_MEMBER_COUNT, self._get_member_count())

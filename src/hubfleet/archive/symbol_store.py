@@ -44,9 +44,9 @@ def build_seed(record_hash: bytes, owner: int) -> bytes:
     return record_hash + owner.to_bytes(2)
 
 
-def encode_file(commit: Commit, model: Buffer, owner: int, symbol_count: int) -> bytes:
+def encode_file(commit: Commit, model: Buffer, owner: int, symbol_count: int) -> Buffer:
     record, voters = commit.record, encode_bitmap(commit.voters)
-    symbols = memoryview(encode_symbols([record.data, model], build_seed(record.hash, owner), symbol_count))
+    symbols = encode_symbols([record.data, model], build_seed(record.hash, owner), symbol_count)
     sizes = len(record.data), len(model)
     return encode_with_checksum(SymbolFile(commit.round, record.hash, owner, voters, sizes, symbols))
 
@@ -96,7 +96,7 @@ class SymbolStore:
         # The file of a round that the ledger lacks may belong to another branch.
         self._suspect_rounds = {number for number in self.file_counts if number > self._context.ledger.round}
 
-    async def save(self, round_number: int, symbol_count: int, content: bytes) -> None:
+    async def save(self, round_number: int, symbol_count: int, content: Buffer) -> None:
         """Raises OSError."""
         disk = self._disk
 

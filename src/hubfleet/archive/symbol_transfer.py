@@ -75,7 +75,7 @@ class SymbolTransfer:
 
     def discard_encoded_files(self) -> None:
         """The files that other peers read are cached, so that each is encoded once and not for each range."""
-        self._files = LruCache[tuple[Branch, int, int], bytes](
+        self._files = LruCache[tuple[Branch, int, int], Buffer](
             self._context.ledger.record.body.model.size, len
         )
 
@@ -87,7 +87,7 @@ class SymbolTransfer:
         is_usable = commit and self._store.has_round(commit) and not self._history.is_undecided(commit)
         return commit if is_usable else None
 
-    async def encode_copy(self, commit: Commit, owner: int, symbol_count: int) -> bytes:
+    async def encode_copy(self, commit: Commit, owner: int, symbol_count: int) -> Buffer:
         """Return a symbol file from this peer's copy of commit. Raises OSError."""
         async with self._encoding_lock:
             if (model := await self._store.read_model(commit.round, commit.record.body.model)) is None:

@@ -224,7 +224,8 @@ def _check_history(
             if round_number in claimed_rounds:
                 source_claims.append(RoundClaim(source.peer, view.round, view.model_hash, view.record_hash))
             if model_count is None or round_number > source.round - model_count:
-                report.model_count += 1
-                violations += fetch_model(client, view)[1]
+                model, model_violations = fetch_model(client, view)
+                report.model_count += model is not None
+                violations += model_violations
         report.add_violations(violations)
     return source_claims

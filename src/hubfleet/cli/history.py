@@ -147,10 +147,12 @@ def _follow_rounds(
 
 def _format_round(view: RoundView, times: RoundTimes) -> tuple[object, ...]:
     """Return the cells of ROUND_COLUMNS."""
-    causes = [f"{format_list(times.waited_for, 3)} in {times.slowest_phase}"] if times.waited_for else []
+    seconds = times.phase_seconds
+    has_waited = times.slowest_phase and times.waited_for and round(seconds[times.slowest_phase], 1) > 0
+    causes = [f"{format_list(times.waited_for, 3)} in {times.slowest_phase}"] if has_waited else []
     if times.failed_sites and times.slowest_phase != "failover":
         causes.append(f"{format_list(times.failed_sites, 3)} in failover")
-    durations = times.duration_seconds, *map(times.phase_seconds.get, PHASES)
+    durations = times.duration_seconds, *map(seconds.get, PHASES)
     return (
         view.round,
         view.model_hash[:12],
@@ -159,7 +161,7 @@ def _format_round(view: RoundView, times: RoundTimes) -> tuple[object, ...]:
         sum(update.clip_factor < 1 for update in view.updates),
         len(view.rejected),
         times.time and format_time(times.time),
-        *(None if seconds is None else f"{seconds:.1f}" for seconds in durations),
+        *(None if value is None else f"{value:.1f}" for value in durations),
         "; ".join(causes) or None,
         format_list(view.hubs, 2) or None,
         format_metrics(view.metrics) or None,

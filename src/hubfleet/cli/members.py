@@ -118,6 +118,8 @@ def list_members(
         "Settings:", ", ".join(f"{name} {'default' if value is None else value}" for name, value in settings)
     )
     ledger = Ledger.from_genesis(genesis := client.get_genesis())
+    for pinned_site, round_number in sorted(ledger.roster.pins.items()):
+        print(escape_text(f"Round {round_number} is pinned for {pinned_site or 'all sites'}."))
     print_round_forecast(ledger.roster, ledger.find_model_format(genesis).create_layout())
     for warning in iterate_nat_warnings(ledger.roster):
         print_warning(warning)

@@ -1,4 +1,4 @@
-"""The prune command, which is the only way to remove saved rounds."""
+"""The prune command, which removes saved rounds once."""
 
 from typing import Annotated
 
@@ -43,7 +43,7 @@ def prune_rounds(
         print(f"Nothing to prune: the oldest round is {first_round}.")
     elif committed_round is None:
         print(
-            f"This would remove {subject} ({model_bytes / 1e6:,.1f} MB per copy) for good. Add --yes to do it."
+            f"This would remove {subject} (up to {model_bytes / 1e6:,.1f} MB per copy) for good. Add --yes to do it."
         )
     else:
         print(
@@ -52,10 +52,12 @@ def prune_rounds(
 
 
 def choose_oldest_round(ledger: Ledger, before_round: int | None, keep_count: int | None) -> int:
-    """Return the oldest round after pruning. Raises ConfigurationError if that would remove the latest round."""
+    """Return the oldest round after pruning. Raises ConfigurationError for the latest or a pinned round."""
     oldest_round = ledger.round + 1 - keep_count if keep_count is not None else before_round or 0
     if oldest_round > ledger.round:
         raise ConfigurationError(
             f"the latest round cannot be pruned: --before must be at most {ledger.round}, not {oldest_round}"
         )
+    if (pinned_round := min(ledger.roster.pins.values(), default=oldest_round)) < oldest_round:
+        raise ConfigurationError(f"round {pinned_round} is pinned, so it cannot be pruned")
     return max(oldest_round, ledger.roster.pruned_round_count)

@@ -5,6 +5,8 @@ correctly rounded operations, so each value has exactly one correct result. The 
 and the dither sequence, and none of their arithmetic.
 """
 
+import math
+
 import numpy as np
 
 from hubfleet.model import arithmetic
@@ -20,7 +22,7 @@ class WrongModelError(ArithmeticError):
 
 
 class ModelAdder:
-    """The result is that of Layout.apply_delta. The methods block, and raise WrongModelError."""
+    """Each value saturates, and 16-bit ones are dithered. The methods block, and raise WrongModelError."""
 
     def __init__(self, layout: Layout, model: memoryview, round_number: int, *, is_verified: bool) -> None:
         """model is the parent, and becomes that of round_number. Without is_verified, the caller knows its hash."""
@@ -69,7 +71,7 @@ def _is_correct_sum(base: Array, delta: Array, result: Array, round_number: int,
     with np.errstate(all="ignore"):
         if not is_float_dtype(base.dtype):
             return bool(_compare_integers(base, delta, result).all())
-        if base.dtype == delta.dtype and (result == base + delta).all() and np.isfinite(result).all():
+        if base.dtype == delta.dtype and (result == base + delta).all() and math.isfinite(result.dot(result)):
             return True
         return bool(
             (

@@ -77,11 +77,18 @@ def join_checksums(parts: Sequence[Checksum], unrounded: Checksum) -> Checksum:
 
 
 @functools.cache
-def _generate_weights() -> Array:
-    """Return periodic weights from +-[1, 2) * WEIGHT_SCALE. Every peer must have the same ones."""
+def _generate_weights() -> tuple[Array, Array, Array]:
+    """Return periodic weights from +-[1, 2) * WEIGHT_SCALE, their magnitudes, and the unscaled weights in float32.
+
+    Every peer must have the same ones.
+    """
     integers = np.frombuffer(blake3(b"hubfleet checksum").digest(4 * WEIGHT_PERIOD), "<i4")
-    period = np.copysign(1 + np.abs(integers / 2.0**31), integers) * WEIGHT_SCALE
-    return np.resize(period, WEIGHT_PERIOD + BLOCK_LENGTH)
+    weights = np.resize(np.copysign(1 + np.abs(integers / 2.0**31), integers), WEIGHT_PERIOD + BLOCK_LENGTH)
+    return weights * WEIGHT_SCALE, np.abs(weights) * WEIGHT_SCALE, weights.astype(np.float32)
+
+
+def _list_pieces(offset: int, data: Buffer | list[Piece]) -> list[Piece]:
+    return data if isinstance(data, list) else [Piece(range(offset, offset + len(data)), data)]
 
 
 class ChecksumCalculator:
@@ -109,38 +116,48 @@ class ChecksumCalculator:
             self._run_cells.append(indexes.setdefault((range_offset, is_float64, is_statistic), len(indexes)))
             value_counts[self._run_cells[-1]] += (stop - start) // (8 if is_float64 else 4)
         self.cell_count = len(indexes)
-        self._range_offsets, are_float64, self.are_statistics = map(np.array, zip(*indexes, strict=True))
+        self._range_offsets, self._are_float64, self.are_statistics = map(
+            np.array, zip(*indexes, strict=True)
+        )
         self._variances_size = 8 * len(layout.list_parameters(MAX_EXACT_VALUE_COUNT + 1))
-        self._relative_errors = np.where(are_float64, FLOAT64_ERROR, FLOAT32_ERROR)
+        self._relative_errors = np.where(self._are_float64, FLOAT64_ERROR, FLOAT32_ERROR)
         # Below the smallest normal number the error is absolute, and a processor may flush the value to 0.
-        smallest_products = np.where(are_float64, 2.0**-1022, 2.0**-126 * WEIGHT_SCALE)
+        smallest_products = np.where(self._are_float64, 2.0**-1022, 2.0**-126 * WEIGHT_SCALE)
         self._absolute_errors = 4 * smallest_products * value_counts[: self.cell_count]
 
     def _iterate_blocks(
-        self, offset: int, sections: Iterable[Array], max_count: int
-    ) -> Iterator[tuple[int, Array, Array]]:
-        """Yield the cell, a float64 copy and the weights of each block of the values or codes from offset."""
-        weights = _generate_weights()
-        for values in sections:
-            while len(values):
-                run, size = (
-                    bisect.bisect_right(self._run_offsets, offset) - 1,
-                    self.layout.get_value_size(offset),
-                )
-                count = min(len(values), (self._run_offsets[run + 1] - offset) // size, max_count)
-                first = offset // size % WEIGHT_PERIOD
-                yield self._run_cells[run], values[:count].astype(np.float64), weights[first : first + count]
-                values, offset = values[count:], offset + count * size
+        self, pieces: Iterable[Piece], max_count: int
+    ) -> Iterator[tuple[int, Array, float, slice]]:
+        """Yield the cell, the values or codes, the step and the indices of the weights of each block of pieces."""
+        for extent, raw_values, step, codes in pieces:
+            offset = extent.start
+            for values in self.layout.split_range(offset, raw_values) if codes is None else [codes]:
+                while len(values):
+                    run = bisect.bisect_right(self._run_offsets, offset) - 1
+                    size = self.layout.get_value_size(offset)
+                    count = min(len(values), (self._run_offsets[run + 1] - offset) // size, max_count)
+                    first = offset // size % WEIGHT_PERIOD
+                    yield self._run_cells[run], values[:count], step, slice(first, first + count)
+                    values, offset = values[count:], offset + count * size
 
-    def measure_range(self, offset: int, data: Buffer) -> Array:
-        """Return the cells of data, the range of a vector from offset. The cells of its pieces add up to them."""
-        cells = np.zeros((self.cell_count, 2))
+    def measure_range(self, offset: int, data: Buffer | list[Piece]) -> Array:
+        """Return the cells of data, the range of a vector from offset. The cells of its pieces add up to them.
+
+        Ids cover the cells, and the order of a sum in BLAS depends on the processor. So it sums only codes, whose
+        products with weights of 32 bits add up exactly at step ratios from 0.1.
+        """
+        cells, (weights, magnitudes, _) = np.zeros((self.cell_count, 2)), _generate_weights()
         with np.errstate(all="ignore"):
-            for cell, products, weights in self._iterate_blocks(
-                offset, self.layout.split_range(offset, data), WEIGHT_PERIOD
+            for cell, values, step, indices in self._iterate_blocks(
+                _list_pieces(offset, data), WEIGHT_PERIOD
             ):
-                products *= weights  # The results of BLAS depend on the processor, and ids cover these.
-                cells[cell] += products.sum(), np.abs(products, out=products).sum()
+                values = values.astype(np.float64)
+                if step:
+                    cells[cell, 0] += step * values.dot(weights[indices])
+                    cells[cell, 1] += step * np.abs(values, out=values).dot(magnitudes[indices])
+                else:
+                    values *= weights[indices]
+                    cells[cell] += values.sum(), np.abs(values, out=values).sum()
         return cells
 
     def compute_checksum(self, vector: Buffer) -> Checksum:
@@ -161,14 +178,23 @@ class ChecksumCalculator:
         return checksum.level_count * errors
 
     def find_wrong_offsets(self, checksum: Checksum, offset: int, data: Buffer | list[Piece]) -> set[int]:
-        """Return the offsets of the chunks that do not match checksum. data has whole chunks, from offset."""
-        pieces = data if isinstance(data, list) else [Piece(range(offset, offset + len(data)), data)]
-        is_inside = (offset <= self._range_offsets) & (self._range_offsets < pieces[-1].extent.stop)
-        projections = np.zeros(self.cell_count)
+        """Return the offsets of the chunks that do not match checksum. data has whole chunks, from offset.
+
+        A projection in float32 takes a third of the time, and its usual error is far below the tolerance. Its worst
+        is not, so only one in float64 shows a mismatch.
+        """
+        pieces, (weights, _, float32_weights) = _list_pieces(offset, data), _generate_weights()
+        first, stop = self._range_offsets.searchsorted([offset, pieces[-1].extent.stop])
+        expected, tolerances = checksum.cells[first:stop, 0], self.compute_tolerances(checksum)[first:stop]
         with np.errstate(all="ignore"):
-            for extent, raw_values, step, codes in pieces:
-                sections = self.layout.split_range(extent.start, raw_values) if codes is None else [codes]
-                for cell, values, weights in self._iterate_blocks(extent.start, sections, BLOCK_LENGTH):
-                    projections[cell] += values @ weights * (step or 1)
-        errors = np.abs(projections - checksum.cells[:, 0])
-        return set(self._range_offsets[is_inside & ~(errors <= self.compute_tolerances(checksum))].tolist())
+            for float32_cells in (~self._are_float64, np.zeros(self.cell_count, bool)):
+                projections = np.zeros(self.cell_count)
+                for cell, values, step, indices in self._iterate_blocks(pieces, BLOCK_LENGTH):
+                    if float32_cells[cell]:
+                        projection = float(float32_weights[indices].dot(values)) * WEIGHT_SCALE
+                    else:
+                        projection = weights[indices].dot(values)
+                    projections[cell] += projection * (step or 1)
+                if (are_correct := np.abs(projections[first:stop] - expected) <= tolerances).all():
+                    return set()
+        return set(self._range_offsets[first:stop][~are_correct].tolist())

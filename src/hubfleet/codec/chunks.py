@@ -36,14 +36,6 @@ class CorruptChunkError(ValueError):
     pass
 
 
-class EncodedChunk(NamedTuple):
-    data: Buffer
-    values: Buffer
-    """Equal to what data decodes to."""
-    variances: Array
-    """The expected sum of the squared rounding errors, for each of ChunkCodec.rounded_tensor_names."""
-
-
 class Piece(NamedTuple):
     """A rounded piece, or a run of raw or of all-zero ones."""
 
@@ -52,6 +44,14 @@ class Piece(NamedTuple):
     raw_values: Buffer = b""
     step: float = 0.0
     codes: Array | None = None
+
+
+class EncodedChunk(NamedTuple):
+    data: Buffer
+    pieces: list[Piece]
+    """They have the values that data decodes to."""
+    variances: Array
+    """The expected sum of the squared rounding errors, for each of ChunkCodec.rounded_tensor_names."""
 
 
 class ChunkCodec:
@@ -116,7 +116,7 @@ class ChunkCodec:
     ) -> EncodedChunk:
         """Encode the finite values of a chunk. Without the last two arguments that is lossless. Raises RoundingError.
 
-        With clears_tied_copies, a tensor that Layout.apply_delta overwrites with its tied original becomes zero.
+        With clears_tied_copies, a tensor that Layout.finish_addition overwrites with its tied original becomes zero.
         """
         tensors, bounds = self._list_pieces(index)
         assert len(values) == bounds[-1], f"chunk {index} has {bounds[-1]} bytes, not {len(values)}"
@@ -130,39 +130,44 @@ class ChunkCodec:
                 inputs = self._get_values(index, source, *bounds[piece : piece + 2])
                 if step := quantization.choose_step(inputs, rounding.step_ratio):
                     steps[piece], table[piece] = step, np.float32(step).view(np.uint32) >> 16
-        if (table == _RAW).all():
-            return EncodedChunk(values, values, variances)
-        if not table.any():
-            return EncodedChunk(b"", bytes(len(values)), variances)
+        offset = index * self.chunk_size
+        if (is_raw := (table == _RAW).all()) or not table.any():
+            data = values if is_raw else b""
+            return EncodedChunk(data, [Piece(range(offset, offset + len(values)), data)], variances)
 
-        runs = list(_iterate_runs(table.tolist(), bounds))
-        raw_values = b"".join(source[start:stop] for kind, start, stop in runs if kind == _RAW)
-        output, encoded_codes = allocate_buffer(len(values)), b""
-        for kind, start, stop in runs:
-            if kind in (_ZERO, _RAW):
-                output[start:stop] = source[start:stop] if kind else bytes(stop - start)
+        pieces, encoded_codes = [], b""
+        codes_by_start: dict[int, tuple[float, Array]] = {}
         if rounding and steps:
             rng = np.random.Generator(np.random.SFC64([int.from_bytes(compute_digest(rounding.seed)), index]))
             codes, code_count = np.empty(len(values) // 4, np.int16), 0
             for piece, step in steps.items():
-                inputs, outputs = (
-                    self._get_values(index, item, *bounds[piece : piece + 2]) for item in (source, output)
-                )
-                start, code_count = code_count, code_count + len(inputs)
-                variance = quantization.round_values(inputs, step, rng, codes[start:code_count], outputs)
+                inputs = self._get_values(index, source, *bounds[piece : piece + 2])
+                piece_codes, code_count = codes[code_count:][: len(inputs)], code_count + len(inputs)
+                variance = quantization.round_values(inputs, step, rng, piece_codes)
                 variances[self._rounded_indices[tensors][piece]] = variance
+                codes_by_start[bounds[piece]] = step, piece_codes
             encoded_codes = entropy.encode_codes(codes[:code_count])
+        for kind, start, stop in _iterate_runs(table.tolist(), bounds):
+            extent, raw_values = (
+                range(offset + start, offset + stop),
+                source[start:stop] if kind == _RAW else b"",
+            )
+            pieces.append(Piece(extent, raw_values, *codes_by_start.get(start, (0.0, None))))
         frame = entropy.compress_frame(table.tobytes())
         header = _HEADER.pack(len(frame), len(encoded_codes))
-        data = b"".join([header, frame, encoded_codes, raw_values])
-        return EncodedChunk(data if len(data) < len(values) else output, output, variances)
+        data = b"".join([header, frame, encoded_codes, *(item.raw_values for item in pieces)])
+        return EncodedChunk(data if len(data) < len(values) else self.join_pieces(pieces), pieces, variances)
 
     def decode(self, index: int, data: Buffer) -> Buffer:
         """Return the values of a chunk. Raises CorruptChunkError. Only a raw value can be a NaN or an infinity."""
-        pieces, offset = self.decode_pieces(index, data), index * self.chunk_size
-        if len(data) == (size := pieces[-1].extent.stop - offset):
-            return data
-        output = allocate_buffer(size)
+        return self.join_pieces(self.decode_pieces(index, data))
+
+    def join_pieces(self, pieces: list[Piece]) -> Buffer:
+        """Return the values of all pieces of a chunk."""
+        if len(pieces) == 1 and len(pieces[0].raw_values):
+            return pieces[0].raw_values
+        index, offset = pieces[0].extent.start // self.chunk_size, pieces[0].extent.start
+        output = allocate_buffer(pieces[-1].extent.stop - offset)
         for extent, raw_values, step, codes in pieces:
             start, stop = extent.start - offset, extent.stop - offset
             if codes is None:

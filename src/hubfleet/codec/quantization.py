@@ -4,6 +4,7 @@ A step ratio is a step divided by the RMS of the values that it rounds. The expe
 at most a quarter of the squared step, and usually a sixth. See journal/chunk-format.md.
 """
 
+import functools
 import math
 from typing import NamedTuple
 
@@ -22,7 +23,7 @@ MIN_STEP, MAX_STEP = 2.0**-50, 2.0**50
 """Between these, the square of a step is a normal float32."""
 MAX_CODE = 2**14
 _STEP_MASK = np.uint32(0xFFFF0000)
-_DITHER_SCALE = 2.0**-16
+_DITHER_PERIOD = 2**16
 _MAX_RESIDUAL_STEPS = 1 + 2.0**-7
 """Above 1, since a float32 code of up to MAX_CODE is itself rounded."""
 
@@ -61,28 +62,38 @@ def choose_step(values: Array, step_ratio: float) -> float | None:
 
 
 def scale_codes(codes: Array, step: float, output: Array) -> None:
-    np.multiply(codes, output.dtype.type(step), out=output)
+    output[:] = codes
+    output *= step
 
 
-def round_values(values: Array, step: float, rng: np.random.Generator, codes: Array, output: Array) -> float:
-    """Fill the int16 codes, and output with their values. Return the expected sum of the squared errors.
+@functools.cache
+def _generate_dither_table() -> Array:
+    """Return a permutation of all int16 values, and then its first block again."""
+    permutation = np.random.default_rng(0).permutation(_DITHER_PERIOD).astype(np.int16)
+    return np.resize(permutation, _DITHER_PERIOD + arithmetic.BLOCK_LENGTH)
 
-    A zero stays zero. Raises RoundingError.
+
+def round_values(values: Array, step: float, rng: np.random.Generator, codes: Array) -> float:
+    """Fill the int16 codes, and return the expected sum of the squared errors. A zero stays zero. Raises RoundingError.
+
+    The upper 16 bits of a value's dither are the sum of two random windows of a table, and the lower bits are drawn
+    once per block. So each dither is uniform, and independent of those of any other rounding.
     """
-    variance = 0.0
+    variance, table = 0.0, _generate_dither_table()
     for block in arithmetic.iterate_blocks(len(values)):
-        length = block.stop - block.start
-        # 16 random bits per value, and the lower bits once per block, give each value a uniform dither.
-        dither = rng.bit_generator.random_raw(-(-length // 4)).view(np.int16)[:length].astype(values.dtype)
-        dither += rng.random()
-        dither *= _DITHER_SCALE
-        scratch = values[block] * (1 / step)
+        inputs, (first, second, lower_bits) = values[block], rng.random(3).tolist()
+        windows = [table[int(item * _DITHER_PERIOD) :][: len(inputs)] for item in (first, second)]
+        dither = (windows[0] + windows[1]).astype(values.dtype)
+        dither += lower_bits
+        dither *= 1 / _DITHER_PERIOD
+        scratch = inputs * (1 / step)
         scratch += dither
         codes[block] = np.rint(scratch, out=scratch)
-        scale_codes(codes[block], step, output[block])
-        residuals = np.abs(np.subtract(output[block], values[block], out=scratch), out=scratch)
-        if not (residual := float(residuals.max())) <= _MAX_RESIDUAL_STEPS * step:
+        scale_codes(codes[block], step, scratch)
+        scratch -= inputs
+        residuals = np.abs(scratch, out=scratch)
+        if not (residual := float(residuals[residuals.argmax()])) <= _MAX_RESIDUAL_STEPS * step:
             raise RoundingError(f"a rounding to the step {step:g} has the residual {residual:g}")
         # A value at the distances a and step - a from its two neighbours has the variance a * (step - a).
-        variance += float(np.dot(residuals, np.subtract(step, residuals, out=dither)))
+        variance += float(residuals.dot(np.subtract(step, residuals, out=dither)))
     return max(variance, 0.0)

@@ -12,13 +12,20 @@ from hubfleet.ledger.bitmap import has_bit
 from hubfleet.overlay.convergecast import Convergecast
 from hubfleet.overlay.lazy_broadcast import LazyBroadcast
 from hubfleet.overlay.links import Links
-from hubfleet.transport.channel import Channel
+from hubfleet.runtime.tasks import get_time
+from hubfleet.transport.channel import Channel, Message
 
 URGENT_RESPONSE_DELAY = 0.004
 LAST_HOP_DELAY_PER_PEER = 4e-6  # So that the coordinator's messages do not grow with the fleet.
 ROUTINE_RESPONSE_HEARTBEATS = 0.03
 CHILD_WAIT_HEARTBEATS = 0.25
 LAZY_BROADCAST_HEARTBEATS = 0.3
+
+
+class Graft(Message, frozen=True):
+    """The sender has lost the link to its parent, so it needs the next heartbeat at once."""
+
+    is_coalescible = True
 
 
 class BroadcastTree:
@@ -39,8 +46,16 @@ class BroadcastTree:
         """The links on which a response has arrived since the latest heartbeat."""
         self._awaited_children: set[Channel] = set()
         """The previous heartbeat's _children that have not responded again. Waiting merges their responses."""
+        self._child_wait_end_time = 0.0
+        """Counted from the heartbeat, since a wait for each response would add up over the levels of the tree."""
         self._convergecast = Convergecast(merge_responses, deliver_response)
-        links.down_callbacks.append(self._lazy_links.discard)
+        links.down_callbacks.append(self._on_link_down)
+        context.messenger.subscribe(Graft, lambda channel, message: self._lazy_links.discard(channel))
+
+    def _on_link_down(self, channel: Channel) -> None:
+        self._lazy_links.discard(channel)
+        if channel is self.parent:
+            self._links.broadcast(Graft())
 
     @property
     def parent(self) -> Channel | None:
@@ -65,6 +80,7 @@ class BroadcastTree:
         """Forward a heartbeat that arrived on parent. If is_routine, the next response waits for the children."""
         is_flood = heartbeat.is_stepping_down or parent is not self.parent
         self._awaited_children = self._children if is_routine else set()
+        self._child_wait_end_time = get_time() + CHILD_WAIT_HEARTBEATS * self._context.heartbeat_interval
         self._children = set()
         self._convergecast.parent = parent
         self._heartbeats.send(
@@ -86,8 +102,9 @@ class BroadcastTree:
             self._routes[channel.peer_id] = known | peers
 
     def forward_response(self, response: HeartbeatResponse, is_urgent: bool) -> None:
-        heartbeat_count = CHILD_WAIT_HEARTBEATS if self._awaited_children else ROUTINE_RESPONSE_HEARTBEATS
-        delay = URGENT_RESPONSE_DELAY if is_urgent else heartbeat_count * self._context.heartbeat_interval
+        wait_seconds = self._child_wait_end_time - get_time() if self._awaited_children else 0.0
+        routine_delay = max(wait_seconds, ROUTINE_RESPONSE_HEARTBEATS * self._context.heartbeat_interval)
+        delay = URGENT_RESPONSE_DELAY if is_urgent else routine_delay
         if self.parent and self.parent.peer_id == response.ballot[2]:
             delay = max(delay, LAST_HOP_DELAY_PER_PEER * len(self._context.roster.members))
         self._convergecast.add(response, delay)

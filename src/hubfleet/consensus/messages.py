@@ -129,6 +129,9 @@ class Heartbeat(Message, frozen=True):
     """The liveness checks of this ballot after its first heartbeat. Each is flooded, and answered at once."""
     backoff: Annotated[float, msgspec.Meta(ge=1, le=16)] = 1.0
     """See FailureDetector.backoff."""
+    template_hash: Digest | None = None
+    patch: bytes = b""
+    """Turns the template into the record of proposal. See dissemination/record_patch.py."""
 
     def __post_init__(self) -> None:
         if len(set(self.hubs)) < len(self.hubs):

@@ -158,6 +158,8 @@ class Voter:
     def _on_heartbeat(self) -> None:
         heartbeat = self._follower.heartbeat
         assert heartbeat is not None
+        if heartbeat.template_hash:
+            self._records.request_template(heartbeat.template_hash, heartbeat.patch)
         if heartbeat.proposal:
             self._records.request_candidate(heartbeat.proposal)
         elif heartbeat.candidate:

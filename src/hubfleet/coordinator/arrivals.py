@@ -58,7 +58,8 @@ class ArrivalTracker:
         live_peers, contributing = liveness.get_live_peers(now), liveness.get_contributing(now)
         live_count = live_peers.bit_count()
         # A peer that returns or catches up later may contribute, but the others do not wait for it.
-        is_exhaustive = STRAGGLER_SHARE * live_count < 1 or not timing.ledger.record.live_peers
+        member_count = len(timing.ledger.roster.members)
+        is_exhaustive = STRAGGLER_SHARE * member_count < 1 or not timing.ledger.record.live_peers
         join_seconds = min(
             settings.failure_timeout, math.inf if is_exhaustive else settings.tolerance_seconds
         )
@@ -110,5 +111,9 @@ class ArrivalTracker:
         # Closing delays each further update by a round, and waiting delays those that have arrived.
         excess_ratio = (in_transit_count - straggler_count) / arrived_count
         round_seconds = max(timing.settings.round_period, now - timing.commit_time)
-        wait_seconds = max(timing.settings.request_timeout + upload_seconds, excess_ratio * round_seconds)
+        timeout = timing.settings.request_timeout
+        if excess_ratio <= 0:  # A new plan does not renew the timeout of the stragglers.
+            elapsed_seconds = start_time - max(self.flush_time, timing.open_time)
+            timeout = max(timeout - elapsed_seconds, timing.settings.heartbeat_interval)
+        wait_seconds = max(timeout + upload_seconds, excess_ratio * round_seconds)
         return start_time + max(wait_seconds, ARRIVAL_MARGIN * (timing.submit_time - start_time))

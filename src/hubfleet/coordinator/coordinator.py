@@ -3,11 +3,12 @@
 import asyncio
 import logging
 import math
+from contextlib import suppress
 
 import msgspec
 
 from hubfleet.aggregation.admission import Submit, SubmitVerified, Verdict
-from hubfleet.aggregation.reduction import ReadInputs, RoundInputs, Shard
+from hubfleet.aggregation.reduction import ReduceShard, RoundInputs, Shard
 from hubfleet.components import PeerComponents
 from hubfleet.consensus.messages import Condition, Heartbeat, HeartbeatResponse, Notice
 from hubfleet.consensus.paxos import Ballot
@@ -15,8 +16,10 @@ from hubfleet.coordinator.hub_monitor import HubMonitor
 from hubfleet.coordinator.round import CheckContent, Outcome, Phase, RequestShard, Round
 from hubfleet.coordinator.round_content import RoundContent
 from hubfleet.coordinator.round_timing import RoundTiming
+from hubfleet.dissemination.record_patch import encode_patch
 from hubfleet.ledger.bitmap import encode_bitmap, has_bit, list_bits
 from hubfleet.ledger.record import EncodedRecord, Update
+from hubfleet.ledger.round_report import RoundReport
 from hubfleet.membership.pending_change import PendingRosterChange, ProposeChange
 from hubfleet.overlay.links import SEARCH_HEARTBEATS
 from hubfleet.overlay.plan import CandidateDelta, is_large_plan
@@ -45,8 +48,15 @@ class Coordinator:
         self._is_running = True
         self._loss_report_time = get_time() + context.settings.failure_timeout
         self._shard_requests: list[asyncio.Task[None]] = []
+        self._early_requests: dict[int, asyncio.Task[Shard]] = {}
+        """By hub, the requests for the latest content that were sent before its confirmation."""
+        self._template = self._patch = b""
+        self._template_hash: bytes | None = None
+        self._template_candidate: CandidateDelta | None = None
         follower, vector_store = components.follower, components.vector_store
         open_time = math.inf if follower.open_time is None else follower.open_time
+        clock_offset = context.get_unix_time() - get_time()
+        record_time = RoundReport.decode(context.ledger.record.body.report).time or math.inf
         timing = RoundTiming(
             context.ledger,
             context.settings,
@@ -55,6 +65,8 @@ class Coordinator:
             follower.commit_time,
             follower.dissemination_seconds,
             follower.remaining_deferral_count,
+            parent_known_time=min(get_time(), follower.load_time),
+            parent_record_time=record_time - clock_offset,
         )
         self.round = Round(
             ballot,
@@ -68,9 +80,8 @@ class Coordinator:
             may_raise_ballot,
             get_time(),
         )
-        self.round.recorder.clock_offset = context.get_unix_time() - get_time()
+        self.round.recorder.clock_offset = clock_offset
         self.round.recorder.parent_accept_seconds = follower.accept_seconds
-        self.round.recorder.parent_known_time = min(get_time(), follower.load_time)
 
     def _extend_hubs(self, hubs: list[int], candidates: int) -> list[int]:
         """The election's own entries come first, since other peers may be unreachable or slow."""
@@ -92,16 +103,18 @@ class Coordinator:
         detector = components.failure_detector
         hub_monitor = HubMonitor(context, detector, self.round, self.changed)
         monitors = [
-            context.tasks.spawn(components.elevator.monitor_event_loop()),
+            context.tasks.spawn(components.elevator.monitor_event_loop(follower.open_time)),
             context.tasks.spawn(hub_monitor.run(self._previous)),
         ]
         if self._previous and self._previous.candidate:
-            monitors.append(context.tasks.spawn(self._fetch_inputs(self._previous.candidate)))
+            monitors.append(context.tasks.spawn(self._resume_candidate(self._previous.candidate)))
+        was_suspected = False
         try:
             while context.ledger is self._ledger:
                 if follower.is_suspected and follower.parent is None:
                     detector.record_false_suspicion()
                     self.round.start_liveness_check()
+                    was_suspected = True
                 for action in self.round.advance(get_time(), components.catch_up.is_voter):
                     match action:
                         case CheckContent():
@@ -113,13 +126,19 @@ class Coordinator:
                             self._shard_requests.append(context.tasks.spawn(self._request_shard(action)))
                         case EncodedRecord():
                             components.records.add_candidate(action)
+                            # No template has a change, which can be too large for every heartbeat.
+                            template = b"" if action.body.change else self._template
+                            self._patch = template and encode_patch(template, action.data)
                         case Heartbeat():
+                            self._update_template(action.candidate)
                             follower.send_heartbeat(
                                 msgspec.structs.replace(
                                     action,
                                     has_expired_update=self._has_expired_update(),
                                     backoff=detector.backoff,
                                     lost_peers=self._report_lost_peers(action),
+                                    template_hash=self._template_hash,
+                                    patch=self._patch,
                                 )
                             )
                         case Outcome():
@@ -129,6 +148,8 @@ class Coordinator:
                 timeout = self.round.get_wake_time(get_time()) - get_time()
                 await (asyncio.sleep if self.round.is_idle(get_time()) else self.changed.wait)(timeout)
                 if follower.heartbeat and follower.heartbeat.ballot != self._ballot:
+                    if was_suspected:  # It has received the suspicion, and its refutation was too slow.
+                        components.elevator.add_penalty(1 << context.peer_id)
                     break
             return Outcome.ENDED
         finally:
@@ -137,6 +158,11 @@ class Coordinator:
                 task.cancel()
             self._is_running = False
             self.changed.notify()
+
+    def _update_template(self, candidate: CandidateDelta | None) -> None:
+        if candidate and candidate != self._template_candidate:
+            self._template_candidate, self._template = candidate, self.round.build_template(get_time())
+            self._template_hash = self._components.records.add_template(self._template)
 
     def _report_lost_peers(self, heartbeat: Heartbeat) -> bytes | None:
         """Return Heartbeat.lost_peers. The bitmap has 500 bytes for 4,000 peers, so most heartbeats omit it."""
@@ -150,28 +176,19 @@ class Coordinator:
         return any(condition == Condition.EXPIRED_UPDATE for _, condition, _ in self.notice_times)
 
     def _cancel_shard_requests(self) -> None:
-        while self._shard_requests:
-            self._shard_requests.pop().cancel()
+        for task in (*self._shard_requests, *self._early_requests.values()):
+            task.cancel()
+        self._shard_requests, self._early_requests = [], {}
 
-    async def _query_hub(self, hub: int, plan_id: int) -> RoundInputs | None:
-        try:
-            inputs: RoundInputs | None
-            inputs, _ = await self._context.messenger.call(hub, ReadInputs(plan_id), RoundInputs | None)  # type: ignore[arg-type]
-        except OSError:
-            return None
-        self.round.liveness.add_live_peer(hub, get_time())
-        return inputs
-
-    async def _fetch_inputs(self, candidate: CandidateDelta) -> None:
-        """The hubs' uplinks may be full of that candidate delta, so one timeout does not show that it is lost."""
-        while self.round.phase <= Phase.COLLECT:
-            for hub in sorted(candidate.shards, key=lambda item: item != self._context.peer_id):
-                inputs = await self._query_hub(hub, candidate.plan_id)
-                if inputs and compute_message_digest(inputs) == candidate.inputs_digest:
-                    self.round.on_earlier_candidate(candidate, inputs, get_time())
-                    self.changed.notify()
-                    return
-            await asyncio.sleep(self._context.heartbeat_interval)
+    async def _resume_candidate(self, candidate: CandidateDelta) -> None:
+        """The template of an earlier ballot has the inputs of candidate, and may still be on its way."""
+        records = self._components.records
+        await records.changed.wait_until(lambda: records.template)
+        with suppress(msgspec.DecodeError):
+            inputs, *_ = msgspec.msgpack.decode(records.template, type=tuple[RoundInputs, object, object])
+            if compute_message_digest(inputs) == candidate.inputs_digest:
+                self.round.on_earlier_candidate(candidate, inputs, get_time())
+                self.changed.notify()
 
     async def _check_content(self, content: RoundContent) -> None:
         """The check grows with the fleet, so the hubs of a large plan compute their shards meanwhile."""
@@ -184,8 +201,8 @@ class Coordinator:
             return [peer_id for peer_id in peer_ids if has_bit(live_peers, peer_id)]
 
         for hub in content.shards if is_large_plan(hubs) else ():
-            action = RequestShard(hub, content.build_request(hub))
-            self._shard_requests.append(self._context.tasks.spawn(self._request_shard(action)))
+            task = self._context.tasks.spawn(self._fetch_shard(hub, content.build_request(hub)))
+            self._early_requests[hub] = task
         is_correct = await self._components.cross_checker.check_round(
             content.check_request, content.inputs, content.spec, list_peers
         )
@@ -193,25 +210,26 @@ class Coordinator:
         self.changed.notify()
 
     async def _request_shard(self, action: RequestShard) -> None:
+        """Only a failure needs the confirmed request, which makes the hub report a fault of its own."""
+        early_request = self._early_requests.get(action.hub)
+        if not (early_request and (shard := await early_request).chunk_digests):
+            shard = await self._fetch_shard(action.hub, action.request)
+        self.round.on_shard(action.hub, shard, get_time())
+        self.changed.notify()
+
+    async def _fetch_shard(self, hub: int, request: ReduceShard) -> Shard:
         """A hub that is lost or slow is the state machine's to replace, so only a refusal ends the retries."""
-        context, shard = self._context, None
-        while shard is None:
+        context, timeout = self._context, self._context.settings.collect_timeout
+        while True:
             try:
-                shard, _ = await context.messenger.call(
-                    action.hub,
-                    action.request,
-                    Shard,
-                    may_forward=True,
-                    extra_timeout=context.settings.collect_timeout,
-                )
+                return (
+                    await context.messenger.call(hub, request, Shard, may_forward=True, extra_timeout=timeout)
+                )[0]
             except RefusedError as error:
-                logger.info("hub %s refuses its shard: %s", context.roster.get_name(action.hub), error)
-                shard = Shard()
+                logger.info("hub %s refuses its shard: %s", context.roster.get_name(hub), error)
+                return Shard()
             except OSError:
                 await asyncio.sleep(RETRY_HEARTBEATS * context.heartbeat_interval)
-        if action.request.is_confirmed:
-            self.round.on_shard(action.hub, shard, get_time())
-            self.changed.notify()
 
     def on_response(self, response: HeartbeatResponse) -> None:
         notices = *response.notices, *((item, Condition.WRONG_RESULT, 0) for item in response.faulty_peers)

@@ -170,10 +170,19 @@ class HubAssignment:
         added = self._extend_hubs(kept, candidates)[len(kept) :]
         return [hub if hub in kept else added.pop(0) for hub in self.hubs if hub in kept or added]
 
+    def _describe_loss(self, hub: int, now: float) -> str:
+        causes = {
+            "silent": ~self._liveness.get_live_peers(now),
+            "slow": self.slow_peers,
+            "failed": self.failed_peers | self.faulty_peers,
+        }
+        cause = next((name for name, peers in causes.items() if has_bit(peers, hub)), "unhealthy")
+        return f"{self._roster.get_name(hub)} ({cause})"
+
     def exclude_peers(self, peers: int, now: float) -> None:
         self._replaced_hubs |= peers & make_bitmap(self.hubs)
         previous, self.hubs = self.hubs, self.replace_hubs(peers, now) or [self._coordinator]
-        if lost := [self._roster.get_name(hub) for hub in previous if hub not in self.hubs]:
+        if lost := [self._describe_loss(hub, now) for hub in previous if hub not in self.hubs]:
             added = [self._roster.get_name(hub) for hub in self.hubs if hub not in previous]
             logger.info("replacing hubs %s by %s", lost, added)
         peers |= self.unreachable_peers & ~self._liveness.get_live_peers(now)

@@ -4,16 +4,21 @@ A liveness check is one flooded heartbeat, which every peer answers at once. So 
 shows which other peers have failed with it, and which can replace it. It also refutes a suspicion of the coordinator.
 """
 
+import asyncio
 import logging
+from contextlib import suppress
+from typing import NoReturn
 
 from hubfleet.consensus.messages import Heartbeat
 from hubfleet.context import PeerContext
 from hubfleet.coordinator.round import Round
 from hubfleet.ledger.bitmap import has_bit
-from hubfleet.overlay.failure_detector import FailureDetector
+from hubfleet.overlay.failure_detector import FailureDetector, Ping
 from hubfleet.runtime.tasks import Signal, get_time, run_until_first
 
 logger = logging.getLogger(__name__)
+
+OVERDUE_RESPONSE_HEARTBEATS = 2
 
 
 class HubMonitor:
@@ -59,13 +64,29 @@ class HubMonitor:
                     hub, lambda: detector.hub_timeout, lambda: liveness.add_live_peer(hub, get_time())
                 )
                 # The first ping's handshake waits behind those of every site, so the responses decide meanwhile.
-                recent_peers = liveness.get_live_peers(get_time(), max_age=2 * context.heartbeat_interval)
-                if not (context.messenger.is_dialling(hub) and has_bit(recent_peers, hub)):
+                if not context.messenger.is_dialling(hub) or self._is_overdue(hub):
                     return hub
 
         lost_peers = self._round.assignment.unreachable_peers & ~liveness.checked_peers
         suspicions = [monitor_hub(hub) for hub in hubs if not has_bit(lost_peers, hub)]
-        return await run_until_first(wait_for_other_hubs(), *suspicions)
+        return await run_until_first(wait_for_other_hubs(), self._ping_overdue_hubs(hubs), *suspicions)
+
+    def _is_overdue(self, hub: int) -> bool:
+        max_age = OVERDUE_RESPONSE_HEARTBEATS * self._context.heartbeat_interval
+        return not has_bit(self._liveness.get_live_peers(get_time(), max_age), hub)
+
+    async def _ping_overdue_hubs(self, hubs: list[int]) -> NoReturn:
+        """The detector sends no pings while the fleet is idle, when stalls of other peers would expire a hub."""
+
+        async def ping_hub(hub: int) -> None:
+            with suppress(OSError):
+                await self._context.messenger.call(hub, Ping(), bool)
+                self._liveness.add_live_peer(hub, get_time())
+
+        while True:
+            await asyncio.sleep(self._context.heartbeat_interval / 2)
+            for hub in filter(self._is_overdue, hubs):
+                self._context.tasks.spawn(ping_hub(hub))
 
     async def _check_liveness(self, suspect: int) -> None:
         """If suspect does not respond, count every peer as lost that does not.

@@ -5,7 +5,7 @@
        +---------------------------------+-----------+
 
 PREPARE      Paxos phase 1. If a promise reports a vote, that record goes straight to ACCEPT.
-             Otherwise the candidate delta of an earlier ballot goes on, if a hub has told its inputs.
+             Otherwise the candidate delta of an earlier ballot goes on, if its template has arrived.
 COLLECT      Sites submit their batches, until all have or the close time has come. That fixes the inputs.
 REDUCE       A second peer confirms the weights, the limits and the metrics.
              Then each hub computes its shard of the delta, and returns the digests, which form the candidate delta.
@@ -29,6 +29,8 @@ import math
 import random
 from dataclasses import dataclass
 from typing import TypeAlias, cast
+
+import msgspec
 
 from hubfleet.aggregation.admission import BatchAdmission, Submit
 from hubfleet.aggregation.limits import Limits
@@ -146,6 +148,8 @@ class Round:
         self._actions: list[Action] = []
         self._heartbeat: Heartbeat | None = None
         self._next_heartbeat_time = self._close_time = -math.inf
+        self._last_awaited_peers = 0
+        """The latest non-empty result of get_awaited_peers since the opening, for the round's report."""
         self._promises = PromiseTally(ledger.roster)
         self._is_preempted = self._needs_higher_ballot = False
         self._has_pending_fence = False
@@ -511,9 +515,12 @@ class Round:
         self._close_time = min(close_time, arrivals.tail_time)
         if now >= self._close_time:
             return True
-        is_due = now >= timing.open_time and self.assignment.is_liveness_check_over(now)
-        is_complete = arrived_count > 0 and is_due and not self.get_awaited_peers(now)
-        return is_complete or self._has_all_inputs()
+        if now >= timing.open_time:
+            if awaited := self.get_awaited_peers(now):
+                self._last_awaited_peers = awaited
+            elif arrived_count and self.assignment.is_liveness_check_over(now):
+                return True
+        return self._has_all_inputs()
 
     def _should_defer_batches(self, now: float) -> bool:
         """Deferrals in a row are limited, or a fleet with slow links would commit only empty rounds."""
@@ -570,7 +577,8 @@ class Round:
             self._plan_id,
         )
         self._input_ids = frozenset(content.round_inputs.submitted_ids)
-        self.recorder.last_peers["collect"] = list_bits(self.get_awaited_peers(now))
+        lost_peers = self._last_awaited_peers & ~self.admission.contributors
+        self.recorder.last_peers["collect"] = list_bits(self.get_awaited_peers(now) or lost_peers)
         self._enter_phase(Phase.REDUCE, now)
         self._actions.append(CheckContent(content))
 
@@ -632,6 +640,13 @@ class Round:
         self._proposal = record.hash
         self._actions.append(record)
         self._enter_phase(Phase.ACCEPT, now)
+
+    def build_template(self, now: float) -> bytes:
+        """Return what is known of the record of the candidate delta. See dissemination/record_patch.py."""
+        assert self._candidate is not None
+        (candidate, inputs), live_peers = self._candidate, self.liveness.get_live_peers(now)
+        report = self.recorder.encode_report(inputs, live_peers, now)
+        return msgspec.msgpack.encode((inputs, candidate, report))
 
     def _reject_lost_updates(self, inputs: RoundInputs) -> list[Rejection]:
         """A client may have submitted a lost update again since its report."""

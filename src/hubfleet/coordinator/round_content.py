@@ -17,8 +17,6 @@ from hubfleet.ledger.record import ModelManifest, ServerStep
 from hubfleet.overlay.plan import CandidateDelta, split_into_shards
 from hubfleet.runtime.buffers import compute_message_digest
 
-INPUT_REPLICA_COUNT = 8
-
 
 class RoundContent:
     def __init__(
@@ -64,14 +62,12 @@ class RoundContent:
     def build_request(self, hub: int) -> ReduceShard:
         assert self._checksum is not None
         groups, shard = tuple((item, tuple(terms)) for item, terms in self._groups.items()), self.shards[hub]
-        is_replica = self.is_confirmed and hub in [*self.shards][:INPUT_REPLICA_COUNT]
         return ReduceShard(
             self._round,
             shard.start,
             len(shard),
             groups,
             self._checksum,
-            self.round_inputs if is_replica else None,
             self._step_ratio,
             self._server_step,
             self._last_change,

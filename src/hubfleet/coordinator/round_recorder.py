@@ -27,8 +27,6 @@ class RoundRecorder:
         self.clock_offset = 0.0
         """The Unix time minus the monotonic time."""
         self.parent_accept_seconds: float | None = None
-        self.parent_known_time = now
-        """A time at which the parent had certainly committed."""
         self.last_peers: dict[RoundPhase, Iterable[int]] = {}
         """See RoundReport.last_sites."""
         self.export_times: dict[int, float] = {}
@@ -54,15 +52,18 @@ class RoundRecorder:
     def attach_report(
         self, record: EncodedRecord, inputs: RoundInputs, live_peers: int, now: float
     ) -> EncodedRecord:
+        report = self.encode_report(inputs, live_peers, now)
+        return EncodedRecord.encode(msgspec.structs.replace(record.body, report=report))
+
+    def encode_report(self, inputs: RoundInputs, live_peers: int, now: float) -> bytes:
         ledger, commit_time = self._timing.ledger, min(self._timing.commit_time, now)
         parent = RoundReport.decode(ledger.record.body.report)
         # A roster change can close a round before it opens.
         close_time = next((time for phase, time in self._transitions if phase == "reduce"), now)
         open_time = max(commit_time, min(self._timing.open_time, close_time))
         phase_seconds = defaultdict[RoundPhase, float](float, {"period": open_time - commit_time})
-        if parent.time and commit_time > self.parent_known_time:
-            # A whole quorum has restarted since the parent's commit, so only two clocks can measure the outage.
-            phase_seconds["failover"] = max(0.0, commit_time + self.clock_offset - parent.time)
+        if outage_seconds := self._timing.outage_seconds:
+            phase_seconds["failover"] = outage_seconds
         end_times = [time for _, time in self._transitions[1:]] + [now]
         for (phase, start_time), end_time in zip(self._transitions, end_times, strict=True):
             phase_seconds[phase] += max(0.0, end_time - max(start_time, open_time))
@@ -90,9 +91,7 @@ class RoundRecorder:
             self._build_sites(parent, submissions, metric_names, open_time),
             _list_outages(parent, commit_time + self.clock_offset, ledger.roster.bitmap & ~live_peers),
         )
-        return EncodedRecord.encode(
-            msgspec.structs.replace(record.body, report=msgspec.msgpack.encode(report))
-        )
+        return msgspec.msgpack.encode(report)
 
     def _build_sites(
         self,

@@ -23,7 +23,7 @@ class RoundTiming:
     open_time: float
     """When the round first opened, or will open, under any coordinator (rule S5). Infinite while unknown."""
     commit_time: float
-    """Of the previous round, when the interval of promise P5 began. Known whenever open_time is."""
+    """Of the previous round, or of the restart of a whole quorum after it. Known whenever open_time is."""
     dissemination_seconds: float | None
     """From the candidate delta to the commit of the last round with updates, if this peer has seen one."""
     remaining_deferral_count: int = 0
@@ -38,15 +38,32 @@ class RoundTiming:
     """When the latest batch was accepted."""
     typical_upload_seconds: float = 0.0
     """The lower median of the upload times of the batches that this ballot has accepted."""
+    parent_known_time: float = math.inf
+    """A time at which the previous round had certainly committed."""
+    parent_record_time: float = math.inf
+    """The Unix time in the previous round's record, on this peer's monotonic clock."""
     _link_seconds: dict[tuple[int, ...], tuple[float, float]] = field(default_factory=dict)
     """The results of _estimate_link_seconds, which every event needs several times."""
+
+    @property
+    def outage_seconds(self) -> float:
+        """From the previous commit to commit_time. Only two clocks can measure that, after a whole quorum's restart."""
+        is_restarted = self.parent_known_time < self.commit_time < math.inf
+        return max(0.0, self.commit_time - self.parent_record_time) if is_restarted else 0.0
+
+    @property
+    def _interval_start_time(self) -> float:
+        """When the interval of promise P5 began. A longer outage than that interval starts a new one."""
+        return self.commit_time - (
+            self.outage_seconds if self.outage_seconds < COMMIT_INTERVAL_SECONDS else 0.0
+        )
 
     @property
     def empty_close_time(self) -> float:
         """The latest close under promise P5 for a round without batches, which needs no bulk transfer."""
         settings = self.settings
         reserve_seconds = min(COMMIT_RESERVE_SECONDS, 2 * settings.failure_timeout + settings.request_timeout)
-        return self.commit_time + COMMIT_INTERVAL_SECONDS - reserve_seconds
+        return self._interval_start_time + COMMIT_INTERVAL_SECONDS - reserve_seconds
 
     @property
     def _min_close_seconds(self) -> float:
@@ -63,7 +80,9 @@ class RoundTiming:
 
     def get_spare_seconds(self, now: float) -> float:
         """Return how long the round can go on under promise P5."""
-        return min(max(0.0, self.commit_time + COMMIT_INTERVAL_SECONDS - now), COMMIT_INTERVAL_SECONDS)
+        return min(
+            max(0.0, self._interval_start_time + COMMIT_INTERVAL_SECONDS - now), COMMIT_INTERVAL_SECONDS
+        )
 
     def get_close_time(
         self,
@@ -114,12 +133,12 @@ class RoundTiming:
             self.estimate_dissemination_seconds(hubs),
         )
         timeout_time = self.open_time + settings.collect_timeout
-        commit_limit = self.commit_time + COMMIT_INTERVAL_SECONDS
-        min_time = self.commit_time + self._min_close_seconds
+        commit_limit = self._interval_start_time + COMMIT_INTERVAL_SECONDS
+        min_time = self._interval_start_time + self._min_close_seconds
         if max(min_time + COMMIT_RESERVE_SECONDS, self.plan_time) >= commit_limit:
             return timeout_time, math.inf  # The settings rule the promise out, or it is already missed.
         reserve_seconds = self._get_reserve_seconds(hubs)
-        timeout_time = min(timeout_time, self.commit_time + self._get_max_timeout_seconds(hubs))
+        timeout_time = min(timeout_time, self._interval_start_time + self._get_max_timeout_seconds(hubs))
         reserve_seconds = settings.failure_timeout + (
             TRANSFER_MARGIN * dissemination_seconds if is_empty else reserve_seconds
         )
@@ -129,7 +148,7 @@ class RoundTiming:
         return max(COMMIT_RESERVE_SECONDS, TRANSFER_MARGIN * self.estimate_dissemination_seconds(hubs))
 
     def _get_max_timeout_seconds(self, hubs: Sequence[int]) -> float:
-        """Return the latest end of the collect timeout, in seconds after commit_time."""
+        """Return the latest end of the collect timeout, in seconds after _interval_start_time."""
         failover_seconds = self.estimate_resend_seconds(hubs, 1.0) + self.estimate_dissemination_seconds(hubs)
         failover_seconds = max(failover_seconds, 2 * self.vector_size / DEGRADED_BYTES_PER_SECOND)
         spare_seconds = COMMIT_INTERVAL_SECONDS - self._get_reserve_seconds(hubs) - failover_seconds

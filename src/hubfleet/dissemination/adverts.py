@@ -57,7 +57,10 @@ class AdvertExchange:
         links.down_callbacks.append(self._on_link_down)
 
     def list_sources(self, target: Target) -> dict[int, int]:
-        """Return the chunk bitmap of each neighbour or remote source that offers target."""
+        """Return the chunk bitmap of each neighbour or remote source that offers target.
+
+        A neighbour with a slow port counts only if there is no other source.
+        """
         key = target.round, target.manifest.sha256[:MODEL_KEY_SIZE]
         sources = {peer_id: models[key] for peer_id, models in self.remote_sources.items() if key in models}
         sources |= {
@@ -65,7 +68,10 @@ class AdvertExchange:
         }
         if target.parent and target.model:
             sources |= dict.fromkeys(self.list_delta_sources(target.round), ALL_CHUNKS)
-        return sources
+        has_slow_port = self._context.transfer_engine.has_slow_port
+        return {
+            peer_id: chunks for peer_id, chunks in sources.items() if not has_slow_port(peer_id)
+        } or sources
 
     def list_delta_sources(self, round_number: int) -> list[int]:
         return [channel.peer_id for channel, rounds in self._delta_rounds.items() if round_number in rounds]
@@ -85,6 +91,7 @@ class AdvertExchange:
             round_number
             for channel, models in self._neighbours.items()
             if self._context.is_in_site(channel.peer_id)
+            and not self._context.transfer_engine.has_slow_port(channel.peer_id)
             for (round_number, _), chunks in models.items()
             if chunks != ALL_CHUNKS
         }
@@ -128,7 +135,10 @@ class AdvertExchange:
         if all(held_round <= max(rounds) - LAGGING_ROUND_COUNT for held_round, _ in held):
             return True
         site, live_peers = context.roster.by_site[member.site], context.ledger.record.live_peers
-        return any(find_importer(site, round_number, live_peers) == member.id for round_number in rounds)
+        return any(
+            find_importer(context.roster, site, round_number, live_peers) == member.id
+            for round_number in rounds
+        )
 
     def _on_advert(self, channel: Channel, advert: Advert) -> None:
         if channel in self._neighbours:

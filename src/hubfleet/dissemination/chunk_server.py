@@ -9,17 +9,18 @@ from hubfleet.dissemination.download import MAX_CHUNK_SECONDS
 from hubfleet.dissemination.latest_model import LATEST_MODEL_PATH
 from hubfleet.dissemination.model_buffer import ModelBuffer, ReadModel
 from hubfleet.dissemination.target import Target
-from hubfleet.ledger.bitmap import encode_bitmap
+from hubfleet.ledger.bitmap import encode_bitmap, make_bitmap
 from hubfleet.ledger.record import Commit
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Debouncer, get_time
 from hubfleet.store.deltas import DeltaFile
 from hubfleet.store.files import ModelKey
 from hubfleet.store.round_store import RoundStore
-from hubfleet.transport.channel import RefusedError
+from hubfleet.transport.channel import BUSY_REASON, BusyError, RefusedError
 from hubfleet.transport.messenger import Reply
 
 UPLOAD_SLOT_COUNT = 8
+REPEAT_SLOT_COUNT = 2
 ADVERTISED_ROUND_COUNT = 3
 PARTIAL_ADVERT_DELAY = 0.02
 
@@ -39,6 +40,8 @@ class ChunkServer:
         self.adverts = adverts
         self._store = store
         self._shard: tuple[int, int, Sequence[Buffer]] | None = None
+        self._unexported_chunks = 0
+        """The bitmap of the chunks of _shard that no other peer has read."""
         self._advert_timer = Debouncer(self.advertise)
         self._served_times: dict[int, float] = {}
         self._delta_read_times: dict[ModelKey, float] = {}
@@ -64,6 +67,9 @@ class ChunkServer:
     def publish_shard(self, round_number: int, first_chunk: int, chunks: Sequence[Buffer]) -> None:
         """Serve encoded chunks as part of any delta of round_number, until the next call. Receivers verify them."""
         self._shard = round_number, first_chunk, chunks
+        self._unexported_chunks = make_bitmap(
+            [index for index, item in enumerate(chunks, first_chunk) if len(item)]
+        )
 
     @property
     def retention_seconds(self) -> float:
@@ -138,7 +144,24 @@ class ChunkServer:
                     return b"".join(parts) if len(parts) > 1 else chunk
         return None
 
+    def _admit_shard_reader(self, sender: int, request: ReadModel) -> None:
+        """A candidate delta is lost with its hub until each chunk has left it, so repeats get only a spare uplink."""
+        context, buffer = self._context, self.buffers.get((request.round, request.sha256))
+        if (
+            buffer
+            and self._unexported_chunks
+            and request.round > context.ledger.round
+            and sender != context.peer_id
+        ):
+            chunks = buffer.get_requested_chunks(request) & self._unexported_chunks
+            is_repeat = not chunks and not context.is_in_site(sender)
+            if is_repeat and context.messenger.count_queued_replies(ReadModel) >= REPEAT_SLOT_COUNT:
+                raise BusyError(BUSY_REASON)
+            self._unexported_chunks &= ~chunks
+
     async def _serve_chunks(self, sender: int, request: ReadModel, payload: Buffer) -> Reply:
+        if self._shard and self._shard[0] == request.round:
+            self._admit_shard_reader(sender, request)
         data, key = self._read_memory(request), (request.round, request.sha256)
         if data is None and key == self.pinned_key and not self._store.has_model(*key):
             read = partial(self._context.disk.read, LATEST_MODEL_PATH, request.offset, request.size)

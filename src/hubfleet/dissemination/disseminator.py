@@ -22,7 +22,7 @@ from hubfleet.dissemination.delta_path import DeltaPaths, is_valid_delta
 from hubfleet.dissemination.download import Download
 from hubfleet.dissemination.evaluation import DeltaEvaluation
 from hubfleet.dissemination.idle_time import IdleTimeEstimator
-from hubfleet.dissemination.import_policy import ImportPolicy, find_upstream
+from hubfleet.dissemination.import_policy import ImportPolicy, find_importer, find_upstream
 from hubfleet.dissemination.model_buffer import ModelBuffer
 from hubfleet.dissemination.remote_source import RemoteSourceSearch
 from hubfleet.dissemination.target import EMPTY_DELTA, Target
@@ -33,7 +33,7 @@ from hubfleet.overlay.links import Links
 from hubfleet.overlay.plan import CandidateDelta, CandidateProgress, CandidateResult, CurrentPlan
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.milestones import Milestone, log_milestone
-from hubfleet.runtime.tasks import Signal, get_time
+from hubfleet.runtime.tasks import Debouncer, Signal, get_time
 from hubfleet.store.deltas import DeltaStep, is_small_delta
 from hubfleet.store.round_store import RoundStore
 from hubfleet.transport.channel import Channel
@@ -92,6 +92,7 @@ class ModelDisseminator:
         self._path_policy: ImportPolicy | None = None
         """That of the previous download, if it was a step of the catch-up that goes on."""
         self._next_check_time = -math.inf
+        self.count_unfetched_commits: Callable[[], int] = int
         self._unheld_commit_count = 0
         """How often the ledger has advanced since this peer last held its latest round."""
         self._adverts = AdvertExchange(context, links, self._on_advert)
@@ -102,6 +103,10 @@ class ModelDisseminator:
         context.ledger_changed.subscribe(self._on_ledger_changed)
         store.changed.subscribe(self._on_store_changed)
         links.down_callbacks.append(self._on_link_down)
+        dial_timer = Debouncer(self._dial_upstream)
+        current_plan.changed.subscribe(
+            lambda: dial_timer.schedule(max(0.0, current_plan.open_time - get_time()))
+        )
 
     @property
     def held_round(self) -> int:
@@ -110,12 +115,25 @@ class ModelDisseminator:
     @property
     def is_lagging(self) -> bool:
         """Whether rounds commit faster than this peer downloads them. The rounds of an outage count as one."""
-        return self._unheld_commit_count >= LAGGING_COMMIT_COUNT
+        return self._unheld_commit_count + self.count_unfetched_commits() >= LAGGING_COMMIT_COUNT
 
     def _on_ledger_changed(self) -> None:
         is_held = self.held_round >= self._context.ledger.round
         self._unheld_commit_count = 0 if is_held else self._unheld_commit_count + 1
         self._candidate = None
+
+    def _dial_upstream(self) -> None:
+        """Otherwise the delta waits for a handshake at each level of the importers' forest."""
+        context, plan = self._context, self._current_plan.plan
+        if plan is None or self._candidate or self._download:
+            return
+        live_peers = context.ledger.record.live_peers & ~plan.excluded_peers
+        target = Target(plan.round, EMPTY_DELTA, plan.hubs, live_peers, None, None)
+        if find_importer(context.roster, context.site_peer_ids, plan.round, live_peers) == context.peer_id:
+            upstream = find_upstream(context.roster, context.member, target)
+            if upstream is not None:
+                self._links.add_link(upstream)
+                context.messenger.prepare_calls([upstream])
 
     def set_candidate(self, candidate: CandidateDelta, ballot: Hashable) -> None:
         """Compute the open round's model from candidate. Each plan or ballot repeats that, in case it went wrong."""
@@ -128,6 +146,8 @@ class ModelDisseminator:
             target = Target.from_candidate(candidate, self._context.ledger.record)
             if plan := self._current_plan.plan:  # No import may wait for a site that has just failed.
                 target = dataclasses.replace(target, live_peers=target.live_peers & ~plan.excluded_peers)
+            if state and state.target.key != target.key and self._download:
+                self._download.cancel_overdue_requests()
             result = state.result if state and state.target.key == target.key else None
             self._candidate = _CandidateState(candidate, ballot, target, result=result)
             self.idle_estimator.note_candidate()

@@ -4,6 +4,7 @@ import asyncio
 from collections import Counter
 from collections.abc import Callable, Collection
 from contextlib import suppress
+from functools import partial
 
 from hubfleet.context import PeerContext
 from hubfleet.dissemination.duplicates import ChunkRequest, DuplicatePolicy
@@ -19,6 +20,7 @@ from hubfleet.transport.pacer import TARGET_DELAY, Pacer, Priority
 MAX_REQUESTS_PER_SOURCE = 2
 MAX_PROBE_HEARTBEATS = 2
 BUSY_RETRY_DELAY = 0.05
+HEDGE_SHARE = 0.2  # Of the timeout of a request in the site, before a much faster neighbour may be asked too.
 SLOW_SOURCE_TIMEOUT_FACTOR = 12
 MAX_CHUNK_SECONDS = 25.0
 """How long both ends keep an outdated model for its next chunk. It leaves another download time under promise P4."""
@@ -67,7 +69,9 @@ class Download:
         self._has_stalled = False
         self._requested: Counter[Pacer] = Counter()
         """For each link, the bitmap of the chunks in flight."""
-        self._overdue_count = 0
+        self._overdue_fetches: dict[asyncio.Task[OSError | None], int] = {}
+        """Each with its source."""
+        self._is_hedging = False
         self.last_source: int | None = None
         """The sender of the latest chunk."""
         self._duplicates = DuplicatePolicy()
@@ -153,7 +157,7 @@ class Download:
             self._get_request_limit(item) > MAX_REQUESTS_PER_SOURCE for item in sources if sources[item]
         )
         while pacer.has_room(self._priority, extra_count):
-            for source in sources if self._overdue_count else ():
+            for source in sources if self._overdue_fetches or self._is_hedging else ():
                 sources[source] &= ~self._duplicates.get_excluded_chunks(source, now)
             # A chunk that the site already has does not wait for another site, whose connection may be in backoff.
             requested = self._requested[pacer] | self._requested[self._context.transfer_engine.lan_downlink]
@@ -230,6 +234,12 @@ class Download:
         for source in list(self._link_failures) if self.was_cut_off else ():
             self.abandon_source(source, 0.0)
 
+    def cancel_overdue_requests(self) -> None:
+        """Call when no peer needs the target any longer. Its chunks would keep a slow source's uplink full."""
+        for fetch, source in self._overdue_fetches.items():
+            fetch.cancel()
+            self._context.messenger.reset_connection(source)
+
     def _start_request(self, source: int, available: int, pacer: Pacer) -> None:
         offsets = self.buffer.manifest.chunk_offsets
         if pacer.request_bytes < 2 * offsets[-1] // self.buffer.all_chunks.bit_count():
@@ -261,21 +271,30 @@ class Download:
             # sent. After the usual timeout, other sources may be asked for the same chunks.
             timeout = self._context.settings.request_timeout + pacer.get_extra_timeout()
             fetch = self._context.tasks.spawn(self._fetch(source, request))
-            await asyncio.wait([fetch, link_failure], timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
+            wait = partial(asyncio.wait, [fetch, link_failure], return_when=asyncio.FIRST_COMPLETED)
+            if self._context.is_in_site(source):  # A duplicate costs the site's link nothing.
+                done, _ = await wait(timeout=HEDGE_SHARE * timeout)
+                if not done:
+                    self._requested[pacer] &= ~chunks
+                    self._is_hedging = True
+                    self._changed.notify()
+                timeout -= HEDGE_SHARE * timeout
+            await wait(timeout=timeout)
             pacer.finish(
                 request.size, self._priority, start_time, fetch.result() if fetch.done() else TimeoutError()
             )
             self._requested[pacer] &= ~chunks
             if not fetch.done():
+                self._context.transfer_engine.note_overdue_reply(source)
                 self._slow_sources.add(source)
                 self.failing_sources.add(source)
                 self._request_counts[source] += MAX_REQUESTS_PER_SOURCE
-                self._overdue_count += 1
+                self._overdue_fetches[fetch] = source
                 self._changed.notify()
                 # In the site, a late reply shows a slow source, and must not lengthen the timeouts of the next ones.
                 if await fetch is None and not self._context.is_in_site(source):
                     pacer.note_late_reply(request.size, start_time)
-                self._overdue_count -= 1
+                del self._overdue_fetches[fetch]
                 self._request_counts[source] -= MAX_REQUESTS_PER_SOURCE
             elif fetch.result() is None and get_time() - start_time < TARGET_DELAY + (
                 MAX_REQUESTS_PER_SOURCE * request.size / self.policy.get_rate(source)

@@ -27,23 +27,23 @@ FAST_SOURCE_SECONDS = 15.0
 SOURCE_DRAW_COUNT = 32
 
 
-def _rank_site(peer_ids: Sequence[int], round_number: int, live_peers: int) -> list[int]:
+def _rank_site(roster: Roster, peer_ids: Sequence[int], round_number: int, live_peers: int) -> list[int]:
     """Return the importer of round_number first. Peers that missed the liveness check rank last."""
-    gateways = select_gateways(peer_ids, live_peers)
+    gateways = select_gateways(roster, peer_ids, live_peers)
     return sorted(
         shuffle_peers(peer_ids, round_number),
         key=lambda peer_id: (not has_bit(live_peers, peer_id), peer_id not in gateways),
     )
 
 
-def find_importer(site_peer_ids: Sequence[int], round_number: int, live_peers: int) -> int:
-    return _rank_site(select_gateways(site_peer_ids, live_peers), round_number, live_peers)[0]
+def find_importer(roster: Roster, site_peer_ids: Sequence[int], round_number: int, live_peers: int) -> int:
+    return _rank_site(roster, select_gateways(roster, site_peer_ids, live_peers), round_number, live_peers)[0]
 
 
 def list_predecessors(roster: Roster, member: Member, round_number: int, live_peers: int) -> list[int]:
     """Return the peers that rank before member in its site."""
     peer_ids = list(dict.fromkeys((*roster.by_site.get(member.site, ()), member.id)))
-    ranked = _rank_site(peer_ids, round_number, live_peers)
+    ranked = _rank_site(roster, peer_ids, round_number, live_peers)
     return ranked[: ranked.index(member.id)]
 
 
@@ -60,10 +60,12 @@ def find_upstream(roster: Roster, member: Member, target: Target) -> int | None:
     roots = {hub.site: hub for hub in map(roster.by_id.get, target.hubs) if hub}
     if not roots or member.site in roots:
         return None
+    # A site that has just returned is a leaf. No peer is live in round 0.
+    live_peers = target.live_peers | 1 << member.id if target.live_peers else roster.bitmap
     sites = {
         peer_ids[0]: peer_ids
         for site, peer_ids in roster.by_site.items()
-        if site not in roots and any(has_bit(target.live_peers, peer_id) for peer_id in peer_ids)
+        if site not in roots and any(has_bit(live_peers, peer_id) for peer_id in peer_ids)
     }
     order = sorted(
         (roster.by_id[peer_id] for peer_id in shuffle_peers(sites, target.round)),
@@ -72,7 +74,7 @@ def find_upstream(roster: Roster, member: Member, target: Target) -> int | None:
     for child, parent in zip(order, _iterate_parents(roster, [*roots.values()], order), strict=True):
         if member.id in sites[child.id]:
             return (
-                find_importer(sites[parent.id], target.round, target.live_peers)
+                find_importer(roster, sites[parent.id], target.round, target.live_peers)
                 if parent.id in sites
                 else parent.id
             )

@@ -56,7 +56,7 @@ class ModelBuffer:
     def get_chunk(self, index: int) -> Buffer:
         return self.data[self.manifest.chunk_offsets[index] : self.manifest.chunk_offsets[index + 1]]
 
-    def _get_chunks(self, request: ReadModel) -> int:
+    def get_requested_chunks(self, request: ReadModel) -> int:
         offsets = self.manifest.chunk_offsets
         first = bisect.bisect_right(offsets, request.offset) - 1
         stop = bisect.bisect_left(offsets, request.offset + request.size)
@@ -64,13 +64,13 @@ class ModelBuffer:
 
     def read(self, request: ReadModel) -> Buffer | None:
         """Return the requested bytes if they are all present."""
-        if self._get_chunks(request) & ~self.chunks:
+        if self.get_requested_chunks(request) & ~self.chunks:
             return None
         return self.data[request.offset : request.offset + request.size]
 
     def write(self, request: ReadModel, data: Buffer) -> bool:
         """Store the answer to a request from build_request. Return False if its hashes are wrong."""
-        manifest, chunks, view = self.manifest, self._get_chunks(request), memoryview(data)
+        manifest, chunks, view = self.manifest, self.get_requested_chunks(request), memoryview(data)
         indices = slice(request.first_chunk, chunks.bit_length())
         offsets = [item - request.offset for item in manifest.chunk_offsets[indices.start : indices.stop + 1]]
         digests = tuple(compute_digest(view[start:stop]) for start, stop in pairwise(offsets))

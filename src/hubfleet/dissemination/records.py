@@ -12,11 +12,13 @@ import msgspec
 from hubfleet.context import PeerContext
 from hubfleet.dissemination.import_policy import get_site_rank
 from hubfleet.dissemination.ledger_transfer import LedgerTransfer
+from hubfleet.dissemination.record_patch import apply_patch
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Commit, Digest, EncodedRecord, RoundNumber
+from hubfleet.overlay.lazy_broadcast import LazyBroadcast
 from hubfleet.overlay.links import Links
-from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.buffers import Buffer, compute_digest
 from hubfleet.runtime.tasks import Signal
 from hubfleet.store.round_store import RoundStore
 from hubfleet.transport.channel import Channel, Message, RefusedError
@@ -27,6 +29,7 @@ logger = logging.getLogger(__name__)
 MAX_CANDIDATE_COUNT = 4
 SITE_SOURCE_HEARTBEATS = 0.1
 CATCH_UP_HEARTBEATS = 0.25
+PATCHED_OFFER_HEARTBEATS = 0.5  # Most rounds commit sooner, since the neighbours have the patch too.
 
 
 class Committed(Message, frozen=True):
@@ -44,7 +47,7 @@ class HasRecord(Message, frozen=True):
 
 
 class GetRecord(Message, frozen=True):
-    """Answered with the bytes of a proposed record."""
+    """Answered with the bytes of a proposed record, or of a template."""
 
     record_hash: Digest
 
@@ -63,8 +66,13 @@ class RecordExchange:
         self._candidates: dict[bytes, Ledger] = {}  # The ledger that each record would result in.
         self.transfer = LedgerTransfer(context, store, is_fenced)
         self._requested_hash: bytes | None = None
+        self._template_hash: bytes | None = None
+        self.template = self._patch = b""
+        """Each is empty until it arrives. _patch is also empty once it is applied."""
+        self._patched_offer = LazyBroadcast(context, links, PATCHED_OFFER_HEARTBEATS)
         self._awaited_hash: bytes | None = None
         self._latest_rounds: dict[Channel, int] = {}
+        self._unfetched_count = 0
         self._latest_hashes: dict[Channel, bytes] = {}
         self._offered_hashes: dict[Channel, list[bytes]] = {}
         context.messenger.subscribe(Committed, self._on_committed)
@@ -73,6 +81,10 @@ class RecordExchange:
         context.ledger_changed.subscribe(self._on_ledger_changed)
         links.up_callbacks.append(self._on_link_up)
         links.down_callbacks.append(self._on_link_down)
+
+    def count_unfetched_commits(self) -> int:
+        """Return how often the neighbours have advanced while this peer was fetching an earlier ledger of theirs."""
+        return self._unfetched_count if self._list_later_sources() else 0
 
     def find_candidate(self, record_hash: bytes | None) -> EncodedRecord | None:
         """Return the record with this hash if it is known and valid as the next record."""
@@ -84,7 +96,26 @@ class RecordExchange:
             self._requested_hash = record_hash
             self.changed.notify()
 
-    def add_candidate(self, record: EncodedRecord) -> None:
+    def request_template(self, template_hash: bytes, patch: bytes) -> None:
+        if template_hash != self._template_hash:
+            self._template_hash, self.template = template_hash, b""
+        self._patch = patch
+        if patch or not self.template:
+            self.changed.notify()
+
+    def add_template(self, template: bytes) -> bytes:
+        """Return its hash."""
+        self._template_hash, self.template = compute_digest(template), template
+        self._offer_record(self._template_hash)
+        self.changed.notify()
+        return self._template_hash
+
+    def _offer_record(self, record_hash: bytes) -> None:
+        for channel, hashes in self._offered_hashes.items():
+            if record_hash not in hashes:
+                channel.send(HasRecord(record_hash))
+
+    def add_candidate(self, record: EncodedRecord, is_patched: bool = False) -> None:
         """Raises ValueError if record cannot be the next record. Every voter checks the ledger here."""
         context = self._context
         context.verify_change(record.body.change)
@@ -95,9 +126,10 @@ class RecordExchange:
         self._candidates[record.hash] = ledger
         if len(self._candidates) > MAX_CANDIDATE_COUNT:
             del self._candidates[next(iter(self._candidates))]
-        for channel, hashes in self._offered_hashes.items():
-            if record.hash not in hashes:
-                channel.send(HasRecord(record.hash))
+        if is_patched:
+            self._patched_offer.send(HasRecord(record.hash), lambda channel: False)
+        else:
+            self._offer_record(record.hash)
         self.changed.notify()
 
     def commit(self, record_hash: bytes, voters: int) -> None:
@@ -123,7 +155,9 @@ class RecordExchange:
                     )
                     if not has_waited:
                         await self._fetch_ledger(self._choose_source(sources))
-                elif (record_hash := self._requested_hash) and (sources := self._list_sources(record_hash)):
+                elif self.template and self._patch:
+                    self._apply_patch()
+                elif (record_hash := self._choose_hash()) and (sources := self._list_sources(record_hash)):
                     list_sources = partial(self._list_sources, record_hash)
                     if not await self._wait_for_site_source(
                         record_hash, list_sources, SITE_SOURCE_HEARTBEATS
@@ -139,6 +173,20 @@ class RecordExchange:
         return [
             channel for channel, number in self._latest_rounds.items() if number > self._context.ledger.round
         ]
+
+    def _apply_patch(self) -> None:
+        patch, self._patch = self._patch, b""
+        if self._requested_hash not in self._candidates:
+            data = apply_patch(self.template, patch)
+            if compute_digest(data) == self._requested_hash:
+                self.add_candidate(EncodedRecord.decode(data), is_patched=True)
+
+    def _choose_hash(self) -> bytes | None:
+        """A proposed record that is here or on offer makes its template needless."""
+        record_hash = self._requested_hash
+        if record_hash and (record_hash in self._candidates or self._list_sources(record_hash)):
+            return record_hash
+        return None if self.template else self._template_hash
 
     def _list_sources(self, record_hash: bytes) -> list[Channel]:
         if record_hash in self._candidates:
@@ -170,7 +218,10 @@ class RecordExchange:
     async def _fetch_candidate(self, source: Channel, record_hash: bytes) -> None:
         self._offered_hashes[source].remove(record_hash)
         data, _ = await source.call(GetRecord(record_hash), bytes, self._context.settings.request_timeout)
-        self.add_candidate(EncodedRecord.decode(data))
+        if record_hash == self._requested_hash:
+            self.add_candidate(EncodedRecord.decode(data))
+        elif compute_digest(data) == self._template_hash:
+            self.add_template(data)
 
     async def _fetch_ledger(self, source: Channel) -> None:
         context, ledger = self._context, self._context.ledger
@@ -206,6 +257,8 @@ class RecordExchange:
         )
 
     async def _serve_record(self, sender: int, request: GetRecord, payload: Buffer) -> Reply:
+        if self.template and request.record_hash == self._template_hash:
+            return self.template, b""
         record = self.find_candidate(request.record_hash)
         if record is None:
             raise RefusedError("the record is not a candidate here")
@@ -217,7 +270,9 @@ class RecordExchange:
 
     def _on_ledger_changed(self) -> None:
         self._candidates.clear()
-        self._requested_hash = None
+        self._patched_offer.clear()
+        self._requested_hash = self._template_hash = None
+        self.template = self._patch = b""
         self._store.remember_commit(self._context.ledger.commit)
         for channel in list(filter(self._is_conflicting, self._latest_hashes)):
             self._report_conflict(channel)
@@ -228,6 +283,8 @@ class RecordExchange:
 
     def _on_committed(self, channel: Channel, message: Committed) -> None:
         if channel in self._latest_rounds:
+            is_unfetched = message.round > max(self._latest_rounds.values()) > self._context.ledger.round
+            self._unfetched_count = self.count_unfetched_commits() + is_unfetched
             self._latest_rounds[channel], self._latest_hashes[channel] = message.round, message.record_hash
             self._offered_hashes[channel] = []
             if self._is_conflicting(channel):
@@ -240,14 +297,14 @@ class RecordExchange:
     def _on_has_record(self, channel: Channel, message: HasRecord) -> None:
         if (hashes := self._offered_hashes.get(channel)) is not None:
             self._offered_hashes[channel] = [*hashes[-MAX_CANDIDATE_COUNT:], message.record_hash]
-            if message.record_hash == self._requested_hash and message.record_hash not in self._candidates:
+            if message.record_hash == self._choose_hash() and message.record_hash not in self._candidates:
                 self.changed.notify()
 
     def _on_link_up(self, channel: Channel) -> None:
         self._latest_rounds[channel] = 0
         self._offered_hashes[channel] = []
         channel.send(self._build_announcement())
-        for record_hash in self._candidates:
+        for record_hash in filter(None, (self.template and self._template_hash, *self._candidates)):
             channel.send(HasRecord(record_hash))
 
     def _on_link_down(self, channel: Channel) -> None:

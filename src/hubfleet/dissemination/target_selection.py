@@ -78,7 +78,8 @@ class TargetSelector:
                 is_advancing = False  # Its supplier has turned to a newer round.
             if any(sources.values()) and (is_advancing or any(item & missing for item in sources.values())):
                 return target
-        return targets[0] if targets else None
+        # While the path is pending, ending a download of the site's import would only start it again.
+        return targets[0] if targets else self._find_site_target(None)
 
     def _check_progress(self, download: Download) -> None:
         """A path ends at a part that no source delivers. The whole model has more sources."""

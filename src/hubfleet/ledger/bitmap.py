@@ -4,10 +4,14 @@ from collections.abc import Iterable
 
 import numpy as np
 
+MAX_SHIFTED_BIT_COUNT = 64  # Each shift copies the bitmap, so more bits take quadratic time.
+
 
 def make_bitmap(peer_ids: Iterable[int]) -> int:
-    bitmap = 0
-    for peer_id in peer_ids:
+    bitmap, indexes = 0, list(peer_ids)
+    if len(indexes) > MAX_SHIFTED_BIT_COUNT:
+        return decode_bitmap(np.packbits(np.bincount(indexes) > 0, bitorder="little").tobytes())
+    for peer_id in indexes:
         bitmap |= 1 << peer_id
     return bitmap
 

@@ -7,7 +7,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import cached_property
-from itertools import accumulate
+from itertools import accumulate, chain
 from typing import Annotated, Self, TypeAlias
 
 import msgspec
@@ -95,9 +95,7 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     batches: "tuple[Batch, ...]" = ()
 
     def iterate_updates(self) -> Iterator[Update]:
-        yield from self.updates
-        for batch in self.batches:
-            yield from batch.iterate_updates()
+        return chain(self.updates, *map(Batch.iterate_updates, self.batches))
 
 
 class Rejection(msgspec.Struct, frozen=True, array_like=True):

@@ -297,28 +297,30 @@ class Changes:
             )
 
     async def _check_dialable_members(self, roster: Roster) -> None:
-        """If every remaining dialable member is in fact behind NAT, no change could correct it."""
+        """If every remaining dialable member is behind NAT or has a wrong address, no change could correct it."""
         context, old_roster = self._context, self._context.roster
         old_ids = {item for peer_ids in old_roster.dialable_sites.values() for item in peer_ids}
         kept_ids = old_ids & {item for peer_ids in roster.dialable_sites.values() for item in peer_ids}
-        if kept_ids == old_ids or not roster.outbound_only_sites or len(roster.by_site) == 1:
+        unmoved = {item for item in kept_ids if roster.by_id[item].address == old_roster.by_id[item].address}
+        is_unaffected = kept_ids == old_ids and (unmoved or not old_ids)
+        if is_unaffected or not roster.outbound_only_sites or len(roster.by_site) == 1:
             return
-        kept_ids = {item for item in kept_ids if roster.by_id[item].address == old_roster.by_id[item].address}
         dial_back_status = self._components.elevator.dial_back.status
-        is_verified = context.peer_id in kept_ids and dial_back_status == Status.REACHABLE
+        is_verified = context.peer_id in unmoved and dial_back_status == Status.REACHABLE
 
         async def verify_member(peer_id: int) -> None:
             nonlocal is_verified
             if not (is_verified or context.is_in_site(peer_id)):
                 async with asyncio.timeout(context.settings.request_timeout):
-                    await context.messenger.probe_handshake(peer_id)
+                    await context.messenger.probe_handshake(peer_id, roster.by_id[peer_id].address)
                 is_verified = True
 
         await collect_responses(sorted(kept_ids), verify_member, MAX_CONCURRENT_HANDSHAKES)
         if not is_verified:
             raise ChangeRefusedError(
-                "no member that stays dialable is known to accept connections from other sites, so the sites "
-                "could not reconnect; make one reachable first, or send the change through one that is"
+                "no member that stays dialable is known to accept connections from other sites at its "
+                "address after the change, so the sites could not reconnect; make one reachable first, and send "
+                "the change through a peer that can dial it from another site"
             )
 
     async def _check_disk_space(self, signed: SignedChange, replacement: Replacement, roster: Roster) -> None:

@@ -1,7 +1,7 @@
 """Kernels on flat arrays.
 
-They work in blocks that fit the L2 cache and use only IEEE 754 basic operations in a fixed order (no BLAS,
-no fused multiply-add), so the same input gives the same bits on every peer.
+They work in blocks that fit the L2 cache and use only IEEE 754 basic operations in a fixed order (no BLAS
+or fused multiply-add for a value), so the same input gives the same bits on every peer.
 """
 
 import math
@@ -50,13 +50,13 @@ def is_finite(values: Array) -> bool:
 def measure_float32_norm(values: Array) -> float:
     """Return the L2 norm to about 6 digits, which is finite exactly if every value is.
 
-    This is the one kernel that uses BLAS: a norm is computed by one peer, and never compared bit by bit.
+    It uses BLAS, since a norm is computed by one peer, and never compared bit by bit.
     """
     total = 0.0
     with np.errstate(all="ignore"):
         for block in iterate_blocks(len(values)):
             part = values[block]
-            squares = float(part @ part)
+            squares = float(part.dot(part))
             if not _MIN_FLOAT32_SQUARES < squares < math.inf and part.any():
                 squares = float(np.square(part, dtype=np.float64).sum())
             total += squares
@@ -139,7 +139,7 @@ def add_floats(base: Array, delta: Array, output: Array, round_number: int, firs
         # Unlike base + delta, base - (0 - delta) keeps a base of -0.0 where delta is 0.
         np.subtract(0, delta, out=total)
         np.subtract(base, total, out=total, dtype=total.dtype)
-        if not -limit <= total.min() <= total.max() <= limit:
+        if not float(total.dot(total)) < limit * limit:  # One pass shows that no value needs the slow path.
             if np.isnan(total).any():
                 raise ValueError("the model or the delta contains a NaN")
             total.clip(-limit, limit, out=total)

@@ -128,7 +128,7 @@ class Layout:
 
     @cached_property
     def tied_copies(self) -> frozenset[str]:
-        """The tensors whose every value apply_delta takes from another tensor."""
+        """The tensors whose every value finish_addition takes from another tensor."""
         shapes = {view.name: self._segments[view.name].tensor.shape for tie in self.ties for view in tie}
         return frozenset(name for tie in self.ties for name in list_copies(tie, shapes))
 
@@ -320,20 +320,6 @@ class Layout:
                 float32_section.append(np.arange((start - float32_offset) // 4, (stop - float32_offset) // 4))
         return np.concatenate(float64_section), np.concatenate(float32_section)
 
-    def apply_delta(self, model: Buffer, vector: Buffer, round_number: int = 0) -> Buffer:
-        """Return the model file model + vector, saturating. Raises ValueError for a NaN or a wrong size.
-
-        round_number is that of the result. It selects the dither with which 16-bit tensors are rounded.
-        """
-        self._check_model(model)
-        if len(vector) != self.vector_size:
-            raise ValueError(f"vector has {len(vector)} bytes, expected {self.vector_size}")
-        result = arithmetic.copy_buffer(model)
-        for values, delta, first_index in self.iterate_pairs(result, 0, vector):
-            arithmetic.add_values(values.copy(), delta, values, round_number, first_index)
-        self.finish_addition(result, self.list_statistics(model))
-        return result
-
     def iterate_pairs(self, model: Buffer, offset: int, data: Buffer) -> Iterator[tuple[Array, Array, int]]:
         """Yield blocks of model, each with its part of data, the range of a vector from offset, and its first index."""
         offsets, stop = self._merged_offsets, offset + len(data)
@@ -352,7 +338,7 @@ class Layout:
         return [self._segments[name].tensor.get_values(model) for name in sorted(self.statistics)]
 
     def finish_addition(self, model: Buffer, parent_statistics: Sequence[Array]) -> None:
-        """Change model, to which a whole vector has been added, into the result of apply_delta."""
+        """Clear the statistics' residues and restore the ties in model, to which a whole vector has been added."""
         for base, values in zip(parent_statistics, self.list_statistics(model), strict=True):
             arithmetic.clear_negative_residues(base, values)
         if self.ties:  # The dither depends on the order of the values, and a tied copy has no delta.

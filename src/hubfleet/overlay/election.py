@@ -244,7 +244,9 @@ class Election:
         """Such a peer remains a candidate only if no dialable one can lead, which promise P5 needs."""
         is_excluded = self.roster.is_outbound_only
         dialable = {peer_id: status for peer_id, status in statuses.items() if not is_excluded(peer_id)}
-        has_leader = set(dialable.values()) - {Status.INELIGIBLE} or not all(map(is_excluded, chosen))
+        # SLOW_LINK hides whether a peer can lead.
+        unable = {Status.INELIGIBLE} if self.is_filtered else {Status.INELIGIBLE, Status.SLOW_LINK}
+        has_leader = set(dialable.values()) - unable or not all(map(is_excluded, chosen))
         return dialable if has_leader else statuses
 
     def _get_statuses(self, peer_ids: Sequence[int]) -> dict[int, Status]:

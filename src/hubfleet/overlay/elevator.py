@@ -76,8 +76,13 @@ class Elevator:
         }
         return functools.reduce(operator.or_, self._penalties.values(), 0)
 
-    async def monitor_event_loop(self) -> None:
-        """Run while this peer coordinates. Sets Status.OVERLOADED once long delays add up to MAX_LAG_HEARTBEATS."""
+    async def monitor_event_loop(self, open_time: float | None) -> None:
+        """Run while this peer coordinates. Sets Status.OVERLOADED once long delays add up to MAX_LAG_HEARTBEATS.
+
+        Those before open_time delay no round.
+        """
+        if open_time is not None and open_time > get_time():
+            await asyncio.sleep(open_time - get_time())
         interval, lag_seconds = LAG_SAMPLE_HEARTBEATS * self._context.heartbeat_interval, 0.0
         while lag_seconds < MAX_LAG_HEARTBEATS * self._context.heartbeat_interval:
             start_time = get_time()

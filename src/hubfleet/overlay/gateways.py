@@ -8,12 +8,22 @@ from collections.abc import Sequence
 from itertools import chain, islice
 
 from hubfleet.ledger.bitmap import has_bit
+from hubfleet.ledger.roster import Roster
 
 GATEWAY_COUNT = 6
+MIN_GATEWAY_COUNT = 2
+GATEWAY_BYTES_PER_SECOND = 25_000  # In rounds of 2 s, the control traffic of one gateway takes up to 16,000.
 
 
-def select_gateways(site_peer_ids: Sequence[int], live_peers: int) -> list[int]:
-    """Return the first GATEWAY_COUNT peers of a site. Peers that missed the liveness check come last."""
+def count_gateways(roster: Roster, site_peer_ids: Sequence[int]) -> int:
+    """Return how many of site_peer_ids the stated rates of their site allow as gateways."""
+    member = roster.by_id.get(site_peer_ids[0]) if site_peer_ids else None
+    count = int(member.hub_bytes_per_second / GATEWAY_BYTES_PER_SECOND) if member else GATEWAY_COUNT
+    return min(len(site_peer_ids), GATEWAY_COUNT, max(MIN_GATEWAY_COUNT, count))
+
+
+def select_gateways(roster: Roster, site_peer_ids: Sequence[int], live_peers: int) -> list[int]:
+    """Return the first peers of a site. Peers that missed the liveness check come last."""
     live = (peer_id for peer_id in site_peer_ids if has_bit(live_peers, peer_id))
     absent = (peer_id for peer_id in site_peer_ids if not has_bit(live_peers, peer_id))
-    return list(islice(chain(live, absent), GATEWAY_COUNT))
+    return list(islice(chain(live, absent), count_gateways(roster, site_peer_ids)))

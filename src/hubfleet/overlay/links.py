@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable
 
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
-from hubfleet.overlay.gateways import GATEWAY_COUNT, select_gateways
+from hubfleet.overlay.gateways import count_gateways, select_gateways
 from hubfleet.overlay.partition import PartitionGossip, PartitionMembership
 from hubfleet.overlay.reachability import (
     SCAN_HEARTBEATS,
@@ -74,11 +74,13 @@ class Links:
         """The outcome of the latest dial to another site that counted towards the number of links."""
         self._backoff_end_time = -math.inf
         self._changed = Signal()
-        self._start_time = math.inf
+        self.start_time = math.inf
         self._isolated_round: int | None = None
         """ledger.round at the latest isolation, while this peer acts as a gateway because of it."""
         self._request_time = -math.inf
         """When a link to a specific peer was last requested. A non-gateway keeps it for REDRAW_HEARTBEATS."""
+        self._source: tuple[int, int] | None = None
+        """The argument of the latest add_link, and ledger.round at that time."""
         context.messenger.subscribe(Link, self._on_link)
         context.messenger.subscribe(PartitionGossip, self._on_gossip)
         context.messenger.subscribe(Unlink, self._on_unlink)
@@ -95,7 +97,7 @@ class Links:
     def is_gateway(self) -> bool:
         """Return whether this peer keeps links to other sites: it is selected, or was recently isolated."""
         context = self._context
-        gateways = select_gateways(context.site_peer_ids, context.ledger.record.live_peers)
+        gateways = select_gateways(context.roster, context.site_peer_ids, context.ledger.record.live_peers)
         return self._isolated_round is not None or context.peer_id in gateways
 
     def find_partition_hop(self, target: int) -> int | None:
@@ -137,10 +139,10 @@ class Links:
             self._backoff_end_time = get_time() + min(limit, backoff_seconds)
 
     def add_link(self, peer_id: int) -> None:
-        """Dial peer_id unless it is a neighbour. As in a redraw, the oldest dialled link is then retired."""
+        """Dial peer_id unless it is a neighbour. The link is extra until the next commit, so no redraw retires it."""
         if self.is_backing_off() or not self._context.is_dialable(peer_id):
             return
-        self._request_time = get_time()
+        self._request_time, self._source = get_time(), (peer_id, self._context.ledger.round)
         if peer_id not in self._dialling and peer_id not in self.get_peer_ids():
             self._spawn_dial(peer_id, is_counted=True)
 
@@ -156,7 +158,7 @@ class Links:
     async def run(self) -> None:
         context = self._context
         context.tasks.spawn(self._rendezvous.run())
-        redraw_time = search_time = self._start_time = get_time()
+        redraw_time = search_time = self.start_time = get_time()
         redraw_jitter = context.rng.uniform(0.5, 1.5)
         while not context.is_removed:
             self._check_isolation()
@@ -209,12 +211,12 @@ class Links:
 
     def _has_handshake_slot(self) -> bool:
         """After an isolation all gateways of the site dial at once, so they divide SITE_HANDSHAKE_COUNT."""
-        gateway_count = min(GATEWAY_COUNT, len(self._context.site_peer_ids))
+        gateway_count = count_gateways(self._context.roster, self._context.site_peer_ids)
         pending_count = gateway_count * self._count_dialling(is_in_site=False)
         return self._isolated_round is None or pending_count < SITE_HANDSHAKE_COUNT
 
     def _is_isolated(self) -> bool:
-        is_starting = get_time() - self._start_time < self._context.settings.failure_timeout
+        is_starting = get_time() - self.start_time < self._context.settings.failure_timeout
         return not is_starting and not self.has_quorum_contact()
 
     def _check_isolation(self) -> None:
@@ -289,7 +291,11 @@ class Links:
             elif now - channel.sent_time > 1.2 * context.heartbeat_interval:
                 channel.send_keepalive()
         for is_in_site, (_, target_count) in self._get_target_counts().items():
-            dialled = self._list_dialled(is_in_site)
+            dialled = [
+                channel
+                for channel in self._list_dialled(is_in_site)
+                if (channel.peer_id, context.ledger.round) != self._source
+            ]
             for channel in dialled[: max(0, len(dialled) - target_count)]:
                 if len(self.channels) > 1:
                     self.retire(channel)
@@ -326,9 +332,9 @@ class Links:
         """Return random gateways of other dialable sites, each with the same probability."""
         context = self._context
         sites = [ids for site, ids in context.roster.dialable_sites.items() if site != context.member.site]
-        weights = [min(GATEWAY_COUNT, len(peer_ids)) for peer_ids in sites]
+        weights = [count_gateways(context.roster, peer_ids) for peer_ids in sites]
         return [
-            context.rng.choice(select_gateways(peer_ids, context.ledger.record.live_peers))
+            context.rng.choice(select_gateways(context.roster, peer_ids, context.ledger.record.live_peers))
             for peer_ids in (context.rng.choices(sites, weights, k=RANDOM_DRAW_ATTEMPTS) if sites else ())
         ]
 

@@ -58,7 +58,7 @@ class CandidateDelta(msgspec.Struct, frozen=True, array_like=True):
     checksum: Checksum | None
     """Of delta. It is combined from the checksums that the owners of the updates measured."""
     inputs_digest: bytes = b""
-    """Of the RoundInputs that a second peer has confirmed. A successor verifies a hub's copy with it."""
+    """Of the RoundInputs that a second peer has confirmed. A successor verifies the template's copy with it."""
     model: ModelManifest | None = None
     """The whole model of a Replacement, in place of delta. The only one of hubs has it from the operator."""
     server_step: ServerStep | None = None

@@ -75,7 +75,7 @@ class ReachabilityScan:
         """Return whether other peers of the site are selected, both among the live and among the isolated peers."""
         context = self._context
         return context.peer_id in context.site_peer_ids and not any(
-            context.peer_id in select_gateways(context.site_peer_ids, peers)
+            context.peer_id in select_gateways(context.roster, context.site_peer_ids, peers)
             for peers in (context.ledger.record.live_peers, self._members)
         )
 
@@ -186,7 +186,9 @@ class ReachabilityScan:
             if standby_end_time is None:
                 delay = context.rng.uniform(*STANDBY_DELAY_HEARTBEATS) * self._heartbeat_interval
                 standby_end_time = get_time() + delay
-            is_selected = context.peer_id in select_gateways(list_bits(dialling_peers), dialling_peers)
+            is_selected = context.peer_id in select_gateways(
+                context.roster, list_bits(dialling_peers), dialling_peers
+            )
             remote_dials = [task for task in remote_dials if not task.done()]
             has_slot = len(remote_dials) * dialling_peers.bit_count() < SITE_HANDSHAKE_COUNT
             may_dial_remote = has_slot and (is_selected or get_time() >= standby_end_time)

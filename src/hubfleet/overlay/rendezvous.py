@@ -46,13 +46,13 @@ class Rendezvous:
             return is_absent, roster.is_slow_source(peer_ids[0]), mix_seed(seed, peer_ids[0])
 
         sites = sorted(roster.dialable_sites.values(), key=get_rank)[:RENDEZVOUS_PEER_COUNT]
-        ranked = (select_gateways(shuffle_peers(peer_ids, seed), live_peers) for peer_ids in sites)
+        ranked = (select_gateways(roster, shuffle_peers(peer_ids, seed), live_peers) for peer_ids in sites)
         peers = itertools.chain.from_iterable(itertools.zip_longest(*ranked))
         return [item for item in peers if item is not None][:RENDEZVOUS_PEER_COUNT]
 
     def _list_own_peers(self) -> list[int]:
         context = self._context
-        gateways = select_gateways(context.site_peer_ids, context.ledger.record.live_peers)
+        gateways = select_gateways(context.roster, context.site_peer_ids, context.ledger.record.live_peers)
         is_selected = context.peer_id in gateways[:CONNECTED_GATEWAY_COUNT]
         return self._get_peers(context.member.site) if is_selected and context.is_outbound_only else []
 

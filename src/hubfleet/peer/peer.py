@@ -33,6 +33,7 @@ from hubfleet.peer.training_schedule import TrainingSchedule
 from hubfleet.recovery.branch_comparison import BranchComparison
 from hubfleet.recovery.copies import RecoveryCopies
 from hubfleet.recovery.fork_monitor import ForkMonitor
+from hubfleet.recovery.lost_peers import LostPeerDialler
 from hubfleet.recovery.participant import RecoveryParticipant
 from hubfleet.recovery.plan import is_recovered
 from hubfleet.runtime.buffers import Buffer
@@ -147,6 +148,7 @@ class Peer:
             components.replica_repair,
             components.expiry_log,
             self._recovery_copies,
+            LostPeerDialler(context),
             components.pending_keys,
             self._publisher,
         ):
@@ -596,7 +598,8 @@ class Peer:
             return math.inf if self.is_quorum_heard() else 0.0
         delay = follower.open_time - lead_seconds - get_time()
         # After a commit during the last training, its update serves this round, which a second one would delay.
-        return math.inf if pending_rounds and delay < -settings.tolerance_seconds else delay
+        is_served = pending_rounds and self.schedule.start_time > follower.open_time - settings.round_period
+        return math.inf if is_served and delay < -settings.tolerance_seconds else delay
 
     async def submit_skip(self, base_round: int) -> None:
         """Check a client's base_round, and skip it. Raises InvalidUpdateError or UnavailableError."""

@@ -8,6 +8,7 @@ from functools import partial
 
 from hubfleet.archive.pinned_download import PinnedDownload
 from hubfleet.components import PeerComponents
+from hubfleet.dissemination.idle_time import MIN_MODEL_BYTES_PER_SECOND
 from hubfleet.dissemination.latest_model import (
     LATEST_MODEL_PATH,
     ModelDescription,
@@ -156,7 +157,9 @@ class ModelPublisher:
         await disk.run(partial(write_files, disk, description, model))
         self.published = description
         min_interval = MIN_WRITE_INTERVAL_COLLECTIONS * self._idle_estimator.collection_seconds
-        interval = max(min_interval, WRITE_INTERVAL_FACTOR * (get_time() - start_time))
+        # A longer write has waited for the disk's latency, which says nothing about its load on that disk.
+        seconds = min(get_time() - start_time, commit.record.body.model.size / MIN_MODEL_BYTES_PER_SECOND)
+        interval = max(min_interval, WRITE_INTERVAL_FACTOR * seconds)
         self._next_write_time = start_time + min(interval, MAX_WRITE_INTERVAL_SECONDS)
 
 

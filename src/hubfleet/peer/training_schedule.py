@@ -1,7 +1,7 @@
 """When this peer's trainer starts, so that its update reaches the hubs as the round opens. No I/O.
 
-The median training ends one upload before the opening, and a long one within the round's tolerance after that.
-Quantiles estimate both, since one hung training would inflate a variance. See journal/timed-training.md.
+A typical training ends one upload before the opening, and a long one within the round's tolerance after that.
+Both estimates omit outliers, since one hung training would inflate a variance. See journal/timed-training.md.
 """
 
 import math
@@ -13,8 +13,10 @@ from hubfleet.ledger.roster import Settings
 HISTORY_LENGTH = 20
 DURATIONS_PER_OUTLIER = 6
 MAX_OUTLIER_COUNT = 2
+OUTLIER_RATIO = 3.0
+"""In a history too short for an outlier by rank, the longest duration is one if it exceeds the next by this factor."""
 SPREAD_FACTOR = 2.0
-"""A long training exceeds the median by this multiple of what the longest one that is no outlier did."""
+"""A long training exceeds the typical one by this multiple of what the longest one that is no outlier did."""
 
 
 class TrainingSchedule:
@@ -35,23 +37,26 @@ class TrainingSchedule:
             self._is_measuring = False
 
     def _estimate_durations(self) -> tuple[float, float]:
-        """Return the seconds of a median and of a long training."""
+        """Return the seconds of a typical training, which is the trimmed mean, and of a long one."""
         durations = sorted(self.durations) or [0.0]
-        median = statistics.median(durations)
-        longest = durations[-1 - min(MAX_OUTLIER_COUNT, len(durations) // DURATIONS_PER_OUTLIER)]
-        return median, median + SPREAD_FACTOR * (longest - median)
+        if outlier_count := min(MAX_OUTLIER_COUNT, len(durations) // DURATIONS_PER_OUTLIER):
+            durations = durations[outlier_count:-outlier_count]
+        elif len(durations) > 1 and durations[-1] > OUTLIER_RATIO * durations[-2]:
+            durations.pop()
+        mean = statistics.fmean(durations)
+        return mean, mean + SPREAD_FACTOR * (durations[-1] - mean)
 
     def estimate_lead_seconds(self, settings: Settings) -> float:
         """Return how long before its upload a training must start. Without a history, that is infinite."""
-        median_seconds, long_seconds = self._estimate_durations()
-        lead_seconds = max(median_seconds, long_seconds - settings.tolerance_seconds)
+        typical_seconds, long_seconds = self._estimate_durations()
+        lead_seconds = max(typical_seconds, long_seconds - settings.tolerance_seconds)
         return lead_seconds if self.durations else math.inf
 
     def is_training(self, base_round: int, deadline: float, now: float) -> bool:
         """Return whether a training on base_round has started, is not overdue, and should end by deadline."""
-        median_seconds, long_seconds = self._estimate_durations()
+        typical_seconds, long_seconds = self._estimate_durations()
         return (
             base_round == self._base_round
             and now < self.start_time + SPREAD_FACTOR * long_seconds
-            and self.start_time + median_seconds < deadline
+            and self.start_time + typical_seconds < deadline
         )

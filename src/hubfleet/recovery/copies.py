@@ -25,9 +25,13 @@ class RecoveryCopies:
         )
 
     def get_saved_commit(self) -> Commit | None:
-        """Return the held round, unless it is withheld."""
-        held = self._components.state.saved_held
-        return held if held and self.is_saved(held) else None
+        """Return the held round, unless it is withheld.
+
+        A recovery ends a fence without rule S7's download, so a round before it may be below one reported earlier.
+        """
+        held, timeline = self._components.state.saved_held, self._context.roster.timeline
+        first_round = timeline.first_round if timeline else 0
+        return held if held and held.round >= first_round and self.is_saved(held) else None
 
     async def check_saved(self, commit: Commit) -> None:
         """Have the replicas verify commit, unless is_saved. Raises UnavailableError or PrunedError."""

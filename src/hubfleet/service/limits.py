@@ -21,6 +21,12 @@ def tune_allocator() -> None:
         mallopt(_M_ARENA_MAX, 1)
 
 
+def trim_heap() -> None:
+    """Return the free pages inside the heap to the kernel. By itself, glibc returns only those at its end."""
+    if malloc_trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
+        malloc_trim(0)
+
+
 def raise_file_limit() -> int:
     """Raise the limit of open files to the hard limit, and return it."""
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)

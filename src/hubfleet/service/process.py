@@ -21,7 +21,7 @@ from hubfleet.api.monitoring.routes import list_monitoring_routes
 from hubfleet.api.routes.core import Routes
 from hubfleet.api.routes.members import MemberRoutes
 from hubfleet.api.server import serve_api
-from hubfleet.context import RestartRequiredError
+from hubfleet.context import PeerContext, RestartRequiredError
 from hubfleet.dissemination.latest_model import LATEST_MODEL_PATH
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.ledger import Ledger
@@ -33,7 +33,7 @@ from hubfleet.runtime.shared_stderr import shared_stderr
 from hubfleet.runtime.tasks import run_concurrently
 from hubfleet.service.certificates import CertificateService
 from hubfleet.service.events import EventLogger
-from hubfleet.service.limits import limit_blas_threads, raise_file_limit, tune_allocator
+from hubfleet.service.limits import limit_blas_threads, raise_file_limit, trim_heap, tune_allocator
 from hubfleet.service.logs import configure_logging
 from hubfleet.service.memory import count_transfer_slots, list_memory_limits
 from hubfleet.service.releases import LocalInstallation
@@ -185,6 +185,7 @@ async def _serve_peer(
         buffer_bytes = max(peer.layout.model_size, peer.layout.vector_size)
         transfer_count = count_transfer_slots(list_memory_limits(), buffer_bytes)
         context = peer.components.context
+        context.ledger_changed.subscribe(partial(_release_hub_memory, context))
         network.on_accept = context.messenger.accept_connection
         certificates = CertificateService(context, directory, keyring, network)
         runner = None
@@ -219,6 +220,12 @@ async def _serve_peer(
         if observer:
             coroutines.append(observer.run(peer))
         await run_concurrently(coroutines)
+
+
+def _release_hub_memory(context: PeerContext) -> None:
+    """Hubs rotate, so the memory of the running sums, which a commit frees, would stay unused."""
+    if context.peer_id in context.ledger.record.body.hubs:
+        asyncio.get_running_loop().call_soon(trim_heap)
 
 
 async def _is_original_store(peer: Peer) -> bool:

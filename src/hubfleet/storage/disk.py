@@ -1,5 +1,6 @@
 """The disk as a peer sees it. A directory implements it in production, memory in simulation."""
 
+import enum
 import errno
 from collections.abc import Callable, Sequence
 from typing import Protocol, TypeVar
@@ -12,6 +13,11 @@ UNKNOWN_FREE_BYTES = 2**63  # Passes every check for space, so that only a faile
 
 def is_out_of_space(error: OSError) -> bool:
     return error.errno in (errno.ENOSPC, errno.EDQUOT)
+
+
+class BulkQueue(enum.Enum):
+    SHARDS = enum.auto()
+    RELAY_INPUTS = enum.auto()
 
 
 class Disk(Protocol):
@@ -27,8 +33,8 @@ class Disk(Protocol):
         Calls may run concurrently and finish in any order. Cancellation may not stop the function.
         """
 
-    async def run_bulk(self, function: Callable[[], ResultT]) -> ResultT:
-        """Like run, in a queue of its own, for work that arrives in bursts of hundreds of calls."""
+    async def run_bulk(self, function: Callable[[], ResultT], queue: BulkQueue) -> ResultT:
+        """Like run, for work that arrives in bursts of hundreds of calls. It waits only for other work in queue."""
 
     def get_free_bytes(self) -> int:
         """Return the space that this peer can still write, or UNKNOWN_FREE_BYTES."""

@@ -40,10 +40,12 @@ def is_damage(error: OSError) -> bool:
     return isinstance(error, CorruptionError) or error.errno in _DAMAGE_ERRORS
 
 
-def encode_with_checksum(value: object) -> bytes:
+def encode_with_checksum(value: object) -> bytearray:
     """Return the digest of what follows, one byte with STORE_VERSION, and value as MessagePack."""
-    body = bytes([STORE_VERSION]) + msgspec.msgpack.encode(value)
-    return compute_digest(body) + body
+    data = bytearray([*bytes(DIGEST_SIZE), STORE_VERSION])
+    msgspec.msgpack.Encoder().encode_into(value, data, len(data))  # A large value is copied only once.
+    data[:DIGEST_SIZE] = compute_digest(memoryview(data)[DIGEST_SIZE:])
+    return data
 
 
 def decode_with_checksum(data: bytes, value_type: type[ValueT]) -> ValueT:

@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 from hubfleet.runtime.buffers import Buffer
-from hubfleet.storage.disk import UNKNOWN_FREE_BYTES, ResultT
+from hubfleet.storage.disk import UNKNOWN_FREE_BYTES, BulkQueue, ResultT
 from hubfleet.storage.unique_file import BIRTH_TIME_SEPARATOR
 from hubfleet.storage.worker_pool import WorkerPool
 
@@ -40,7 +40,7 @@ class LocalDisk:
     def __init__(self, root: Path) -> None:
         self._root = str(root.absolute())
         self._pool = WorkerPool(MAX_THREAD_COUNT)
-        self._bulk_pool = WorkerPool(BULK_THREAD_COUNT)
+        self._bulk_pools = {queue: WorkerPool(BULK_THREAD_COUNT) for queue in BulkQueue}
         if not root.is_dir():
             root.mkdir(mode=0o700, parents=True, exist_ok=True)
             self.sync_directory("..")
@@ -48,13 +48,13 @@ class LocalDisk:
     async def run(self, function: Callable[[], ResultT]) -> ResultT:
         return await self._pool.submit(function)
 
-    async def run_bulk(self, function: Callable[[], ResultT]) -> ResultT:
-        return await self._bulk_pool.submit(function)
+    async def run_bulk(self, function: Callable[[], ResultT], queue: BulkQueue) -> ResultT:
+        return await self._bulk_pools[queue].submit(function)
 
     def close(self) -> None:
         """Block until the work passed to run has finished, and stop the threads."""
-        self._pool.close()
-        self._bulk_pool.close()
+        for pool in (self._pool, *self._bulk_pools.values()):
+            pool.close()
 
     def get_free_bytes(self) -> int:
         return measure_free_bytes(self._root)

@@ -10,7 +10,7 @@ import contextlib
 import posixpath
 from collections.abc import Callable
 
-from hubfleet.runtime.buffers import DIGEST_SIZE, compute_digest
+from hubfleet.runtime.buffers import DIGEST_SIZE, Buffer, compute_digest
 from hubfleet.storage.disk import Disk
 from hubfleet.storage.durable import stage_replacement
 
@@ -45,7 +45,7 @@ def read_unique_file(disk: Disk, path: str) -> tuple[bytes, bool]:
     return data, disk.has_replaced_attribute(path)
 
 
-def replace_unique_file(disk: Disk, path: str, encode: Callable[[str], bytes]) -> str:
+def replace_unique_file(disk: Disk, path: str, encode: Callable[[str], Buffer]) -> str:
     """Replace path durably with encode(identity of the new file), and return that identity."""
     _retire_replaced_file(disk, path)
     with stage_replacement(disk, path) as temporary_path:

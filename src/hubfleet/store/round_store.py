@@ -176,6 +176,10 @@ class RoundStore:
     def list_models(self, round_number: int) -> list[bytes]:
         return list(self._models.get(round_number, ()))
 
+    def has_model_files(self, round_number: int) -> bool:
+        """Damaged ones count too."""
+        return bool(self._models.get(round_number) or self._unusable_models.get(round_number))
+
     def is_archived(self, round_number: int) -> bool:
         """Return whether the round has files in archive/, and none in rounds/."""
         return round_number in self.archived_rounds and round_number not in self.recent_rounds

@@ -146,6 +146,14 @@ class Messenger:
             msgspec.msgpack.Decoder(request_type), handler, slot_count, sheds_load
         )
 
+    def count_queued_replies(self, request_type: type[Message]) -> int:
+        """Return how many replies to request_type have been in a send queue for less than CONGESTION_SECONDS."""
+        replies, oldest_time = (
+            self._services[request_type.__name__].draining_replies,
+            get_time() - CONGESTION_SECONDS,
+        )
+        return sum(time >= oldest_time for _, time in replies)
+
     async def open_listener(self) -> None:
         """Complete handshakes, which shows that this peer runs. Until start, each connection is then closed."""
         async with self._listen_lock:
@@ -296,9 +304,13 @@ class Messenger:
         self.on_dial_ended(peer_id, get_time() - start_time)
         return channel
 
-    async def probe_handshake(self, peer_id: int) -> None:
-        """Dial peer_id and close the connection. Raises OSError. The caller applies a timeout."""
-        (await self._open_unverified(peer_id, has_small_packets=False)).close()
+    async def probe_handshake(self, peer_id: int, address: str = "") -> None:
+        """Dial peer_id, by default at its roster address, and close. Raises OSError. The caller applies a timeout."""
+        (await self._open_unverified(peer_id, has_small_packets=False, address=address)).close()
+
+    async def send_recovery(self, peer_id: int, address: str) -> None:
+        """Dial a removed peer, so that the admission sends it the recovery. Raises OSError, and has no timeout."""
+        self.get_channel(await self._network.connect(peer_id, address, False))
 
     def _get_address(self, peer_id: int) -> str:
         """Raises ConnectionError."""
@@ -308,8 +320,8 @@ class Messenger:
             raise ConnectionError(f"peer {peer_id} is in an outbound-only site")
         return address
 
-    async def _open_unverified(self, peer_id: int, has_small_packets: bool) -> Channel:
-        address = self._get_address(peer_id)
+    async def _open_unverified(self, peer_id: int, has_small_packets: bool, address: str = "") -> Channel:
+        address = address or self._get_address(peer_id)
         try:
             channel = self.get_channel(await self._network.connect(peer_id, address, has_small_packets))
         except WrongPeerError as error:
@@ -333,6 +345,12 @@ class Messenger:
         for peer_id in peer_ids:
             if peer_id != self._peer_id and not self._find_pooled(peer_id):
                 self._start_dial(peer_id)
+
+    def reset_connection(self, peer_id: int) -> None:
+        """Discard what either end has queued on the pooled connection. Its pending calls are repeated."""
+        if channel := self._find_pooled(peer_id):
+            channel.connection.reset()
+            channel.close()
 
     def is_dialling(self, peer_id: int) -> bool:
         """Return whether a dial to peer_id is in progress, and the one before it has not failed."""

@@ -1,13 +1,24 @@
 """Moves the chunks of every bulk transfer, through one pacer for each direction of the LAN and of the WAN link."""
 
+import math
 from collections.abc import Callable
 
 from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.tasks import get_time
 from hubfleet.transport.channel import Message, ResponseT
 from hubfleet.transport.messenger import Messenger
-from hubfleet.transport.pacer import MAX_WINDOW_BYTES, MIN_REQUEST_COUNT, MIN_WINDOW_BYTES, Pacer, Priority
+from hubfleet.transport.pacer import (
+    CONGESTED_DELAY,
+    MAX_WINDOW_BYTES,
+    MIN_REQUEST_COUNT,
+    MIN_WINDOW_BYTES,
+    Pacer,
+    Priority,
+)
 
 INITIAL_WINDOW_SECONDS = 0.05
+SLOW_PORT_SECONDS = 25.0
+"""How long downloads avoid a peer of this site after an overdue reply. See journal/slow-importer.md."""
 
 
 class TransferEngine:
@@ -17,10 +28,22 @@ class TransferEngine:
         """downlink_mbit is the stated rate, or 0. Importers and hubs rotate, so many have not measured their link."""
         stated_bytes = min(downlink_mbit * 125_000 * INITIAL_WINDOW_SECONDS, model_size / MIN_REQUEST_COUNT)
         window_bytes = max(2 * MIN_WINDOW_BYTES, min(int(stated_bytes), MAX_WINDOW_BYTES))
+        if (
+            downlink_mbit
+        ):  # A request cannot be withdrawn, and its site's other peers must not time out behind it.
+            window_bytes = min(window_bytes, math.ceil(downlink_mbit * 125_000 * CONGESTED_DELAY))
         self.lan_uplink, self.lan_downlink = Pacer(MAX_WINDOW_BYTES), Pacer(MAX_WINDOW_BYTES)
         self.wan_uplink, self.wan_downlink = Pacer(model_size=model_size), Pacer(window_bytes, model_size)
         self._messenger = messenger
         self._is_in_site = is_in_site
+        self._overdue_times: dict[int, float] = {}
+
+    def note_overdue_reply(self, source: int) -> None:
+        if self._is_in_site(source):
+            self._overdue_times[source] = get_time()
+
+    def has_slow_port(self, source: int) -> bool:
+        return get_time() - self._overdue_times.get(source, -math.inf) < SLOW_PORT_SECONDS
 
     def get_uplink(self, target: int) -> Pacer:
         return self.lan_uplink if self._is_in_site(target) else self.wan_uplink

@@ -20,6 +20,7 @@ from hubfleet.context import PeerContext
 from hubfleet.errors import InvalidUpdateError, UnavailableError
 from hubfleet.ledger.record import Digest, RoundNumber
 from hubfleet.ledger.settled_lists import LIST_LENGTH
+from hubfleet.store.round_store import compute_disk_timeout
 from hubfleet.transport.channel import Message
 from hubfleet.updates.replica_locator import ReplicaLocator
 from hubfleet.updates.replicator import UpdateReplicator
@@ -95,13 +96,13 @@ class PendingKeys:
 
     async def save_key(self, base_round: int) -> None:
         """Return once the state file lists base_round, or its key is closed. Raises UnavailableError."""
-        state, context = self._state, self._context
+        state, settings = self._state, self._context.settings
         state.own_base_rounds.add(base_round)
         if not state.has_saved_base_round(base_round):
             state.request_save()
         if not await state.changed.wait_until(
             lambda: state.has_saved_base_round(base_round) or base_round not in state.own_base_rounds,
-            context.settings.request_timeout,
+            settings.request_timeout if state.storage_error else compute_disk_timeout(settings),
         ):
             raise UnavailableError(
                 f"this peer's state file does not list base round {base_round} yet; a retry is safe"

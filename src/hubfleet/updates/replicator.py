@@ -96,12 +96,14 @@ class UpdateReplicator:
         for attempt in itertools.count():
             while entry.is_unreadable:
                 await asyncio.sleep(context.heartbeat_interval)
-            replicas = self._routes.list_replicas(entry.manifest.base_round, entry in self.replicas)
+            replicas = listed = self._routes.list_replicas(entry.manifest.base_round, entry in self.replicas)
             have_all_failed = self._routes.get_skipped().issuperset(replicas)
             if attempt and replicas:
                 replicas = await self._prefer_responsive_replicas(entry, replicas)
                 replicas = await self._replica_client.prefer_partial_replica(entry, replicas)
             is_kept = bool(replicas) and await self._keep_copy_on(entry, replicas)
+            # A further attempt has probed all listed peers.
+            have_all_failed |= attempt > 0 and self._routes.get_skipped().issuperset(listed)
             if not is_kept and have_all_failed and (hubs := self._list_other_hubs()):
                 # A neighbour that cannot store the copy can still forward it.
                 is_kept = await self._keep_copy_on(entry, [hubs[attempt % len(hubs)]], may_forward=True)

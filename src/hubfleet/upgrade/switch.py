@@ -24,6 +24,8 @@ logger = logging.getLogger(__name__)
 
 PROOF_PATH = "upgrade"
 """A greeting with the latest release that has started on this store. No release may change this format."""
+MARKER_PATH_FORMAT = "upgrade-{}"
+"""An empty file for each committed release that was started here. Unlike a content, its name cannot be damaged."""
 RETRY_HEARTBEATS = 5
 OUTDATED_HEARTBEATS = 30
 """How long get_outdated_peers lists a peer after its latest connection."""
@@ -76,9 +78,11 @@ class UpgradeSwitch:
         await self._switch_if_staged()
         try:
             await run_concurrently([self._peer.run(), self._follow_upgrades()])
-        except NewerStoreError:  # A later release has run here. Only its lost proof file justifies a search.
-            for release in () if self.proof.data else await self._installation.list_releases():
-                if await self._installation.check_release(release) is None:
+        except NewerStoreError:  # A later release has run here, and PROOF_PATH may be lost.
+            names = await self._context.disk.run(partial(self._context.disk.list_directory, "."))
+            for release in await self._installation.list_releases():
+                is_committed = MARKER_PATH_FORMAT.format(release) in names
+                if is_committed and await self._installation.check_release(release) is None:
                     raise SwitchRequiredError(release) from None
             raise
 
@@ -171,6 +175,7 @@ class UpgradeSwitch:
             if proof.release > self._installation.running:
                 error = await self._installation.check_release(proof.release)
                 if not error:
+                    await disk.run(partial(replace_file, disk, MARKER_PATH_FORMAT.format(proof.release), b""))
                     await disk.run(
                         partial(replace_file, disk, PROOF_PATH, encode_greeting(proof.release, proof))
                     )

@@ -2,6 +2,7 @@
 
 import copy
 import hashlib
+import math
 
 import numpy as np
 import pytest
@@ -11,8 +12,15 @@ from hypothesis.extra.numpy import arrays
 
 from hubfleet.aggregation.manifest import ChunkLayout
 from hubfleet.codec.addition import WrongModelError
-from hubfleet.codec.checksum import WEIGHT_PERIOD, Checksum, ChecksumCalculator, combine_checksums
+from hubfleet.codec.checksum import (
+    WEIGHT_PERIOD,
+    Checksum,
+    ChecksumCalculator,
+    _generate_weights,
+    combine_checksums,
+)
 from hubfleet.codec.chunks import ChunkCodec
+from hubfleet.codec.quantization import Rounding
 from hubfleet.dissemination.evaluation import ModelBuilder
 from hubfleet.dissemination.model_buffer import ModelBuffer
 from hubfleet.dissemination.target import Target
@@ -23,6 +31,7 @@ from hubfleet.model.files import encode_weights
 from hubfleet.model.header import DTYPE_NAMES, extract_header, get_dtype, is_float_dtype
 from hubfleet.model.layout import Layout
 from hubfleet.overlay.plan import split_into_shards
+from tests.unit.model.reference import apply_delta
 
 DTYPES = [get_dtype(code) for code in DTYPE_NAMES]
 
@@ -69,7 +78,7 @@ def assert_rebuild_is_deterministic(layout, parent, delta, round_number=1):
     assert rebuild_result(copy.deepcopy(layout), *copies, round_number)[1] == result
     assert result.model.sha256 == hashlib.sha256(model).digest()
     assert result.model.matches(model)
-    assert bytes(model) == bytes(layout.apply_delta(parent, delta, round_number))
+    assert bytes(model) == bytes(apply_delta(layout, parent, delta, round_number))
     return model
 
 
@@ -224,3 +233,18 @@ def test_malformed_checksums_are_recognized():
     infinite = Checksum.from_cells(np.full((calculator.cell_count, 2), np.inf))
 
     assert not any(map(calculator.is_well_formed, [None, Checksum(b"x"), infinite]))
+
+
+@pytest.mark.parametrize("step_ratio", [0.1, 0.25, 2.0])
+def test_checksum_of_codes_equals_the_exact_sum_of_their_products(step_ratio):
+    """So it does not depend on the order in which BLAS adds them."""
+    values = np.random.default_rng(3).standard_t(3, WEIGHT_PERIOD).astype(np.float32)
+    calculator = ChecksumCalculator(create_calculator({"weight": values}).layout, values.nbytes + 4)
+    chunk = ChunkCodec(calculator.layout, calculator.chunk_size).encode(
+        0, values.tobytes(), Rounding(step_ratio, b"")
+    )
+    (piece,) = chunk.pieces
+    products = _generate_weights()[0][:WEIGHT_PERIOD] * piece.codes
+
+    expected = [piece.step * math.fsum(products), piece.step * math.fsum(np.abs(products))]
+    assert calculator.measure_range(0, chunk.pieces).tolist() == [expected]

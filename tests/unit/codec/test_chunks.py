@@ -57,7 +57,7 @@ def transfer_vector(codec, vector, rounding=None, **options):
         raw = vector[start : start + codec.chunk_size]
         chunk = codec.encode(index, raw, rounding, **options)
         values.append(bytes(codec.decode(index, bytes(chunk.data))))
-        assert values[-1] == bytes(chunk.values)
+        assert values[-1] == bytes(codec.join_pieces(chunk.pieces))
         assert len(chunk.data) <= len(raw)
         size, variances = size + len(chunk.data), variances + chunk.variances
     tensors = codec.layout.decode_vector(b"".join(values))

@@ -12,6 +12,7 @@ from hubfleet.model import arithmetic
 from hubfleet.model.files import encode_weights
 from hubfleet.model.header import DTYPE_NAMES, extract_header, get_dtype, is_float_dtype
 from hubfleet.model.layout import Layout
+from tests.unit.model.reference import apply_delta
 
 DTYPES = [get_dtype(code) for code in DTYPE_NAMES]
 LENGTH = 257
@@ -75,7 +76,7 @@ def test_correct_model_is_accepted(seed, round_number):
     rng = np.random.default_rng(seed)
     layout, parent = create_model(rng)
     vector = draw_vector(rng, layout)
-    model = layout.apply_delta(parent, vector, round_number)
+    model = apply_delta(layout, parent, vector, round_number)
     assert add_verified(layout, parent, vector, round_number) == bytes(model)
 
 

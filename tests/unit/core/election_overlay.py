@@ -27,7 +27,9 @@ class Overlay:
     def __init__(self, roster, seed=0, attempt=0, previous_hubs=()):
         self.roster = roster
         self.rng = random.Random(seed)
-        self.gateways = [item for site in roster.by_site.values() for item in select_gateways(site, 0)]
+        self.gateways = [
+            item for site in roster.by_site.values() for item in select_gateways(roster, site, 0)
+        ]
         self.statuses = dict.fromkeys(roster.by_id, Status.INTERIOR)
         if len(roster.by_site) > 1:
             self.statuses.update(dict.fromkeys(self.gateways, Status.REACHABLE))

@@ -1,5 +1,6 @@
 from collections import Counter
 
+import msgspec
 import pytest
 
 from hubfleet.overlay.election import (
@@ -293,3 +294,15 @@ def test_peers_of_an_unreachable_site_do_not_extend_the_hubs():
     election = create_election(create_roster(2, 3, hub_count=3))
     election.run_cycle([Cache(1, 0, Descriptor(2, 1, Status.UNREACHABLE), 0, (), ())], Status.REACHABLE)
     assert election.extend_hubs([0], range(5)) == [0, 1]
+
+
+@pytest.mark.parametrize(("attempt", "is_elected"), [(0, False), (FILTERED_ATTEMPT_COUNT + 1, True)])
+def test_outbound_only_peer_is_elected_once_a_slow_dialable_one_has_failed_to_lead(attempt, is_elected):
+    roster = create_roster(2, 3, hub_count=2)
+    roster = msgspec.structs.replace(roster, outbound_only_sites=(roster.by_id[2].site,))
+    election = create_election(roster, peer_id=2, attempt=attempt)
+    descriptors = Descriptor(0, 0, Status.INELIGIBLE), Descriptor(1, 0, Status.SLOW_LINK)
+
+    election.run_cycle([Cache(1, attempt, item, 0, (item,), (0,)) for item in descriptors], Status.UNVERIFIED)
+
+    assert (2 in election.hubs) == is_elected

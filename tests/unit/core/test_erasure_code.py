@@ -60,7 +60,7 @@ def test_larger_quota_extends_the_same_symbols(size, seed, symbol_count, extra_c
 
     symbols = encode_symbols(payloads, seed, symbol_count + extra_count)
 
-    assert symbols.startswith(encode_symbols(payloads, seed, symbol_count))
+    assert bytes(symbols).startswith(encode_symbols(payloads, seed, symbol_count))
 
 
 def test_stored_symbols_keep_their_encoding():

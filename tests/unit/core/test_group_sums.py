@@ -35,7 +35,7 @@ def test_mean_of_equal_large_integer_deltas_is_exact_in_any_number_of_groups(gro
         ((), tuple(((share, share), b"") for share in row)) for row in (counts / counts.sum()).tolist()
     )
     checksum = Checksum(calculator.compute_checksum(vector).data, 4)
-    request = ReduceShard(1, 0, len(chunk_layout.chunks), groups, checksum, None)
+    request = ReduceShard(1, 0, len(chunk_layout.chunks), groups, checksum)
 
     asyncio.run(reducer._reduce_shard(request, chunk_layout.chunks))
 

@@ -183,3 +183,11 @@ def test_importer_whose_only_source_is_slow_dials_another_before_the_second_rank
 
     assert find_new_source(0.0) is None
     assert find_new_source(1.0) in (REMOTE, OTHER_REMOTE)
+
+
+def test_site_that_the_latest_record_lacks_has_an_upstream():
+    roster = create_roster(*[3] * 20)
+    returned = roster.by_site["s7"]
+    for live_peers in (roster.bitmap & ~make_bitmap(returned), 0):
+        target = create_target(roster, hubs=[0, 3], live_peers=live_peers)
+        assert find_upstream(roster, roster.by_id[returned[0]], target) not in (None, *returned)

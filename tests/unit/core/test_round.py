@@ -1,7 +1,9 @@
 """Scripts for the state machine of one ballot. round_script.PEERS describes the fleet."""
 
+import msgspec
 import pytest
 
+from hubfleet.aggregation.reduction import RoundInputs
 from hubfleet.consensus.messages import Flag
 from hubfleet.consensus.paxos import Vote
 from hubfleet.coordinator.round import STALL_TIMEOUT_FACTOR, Outcome, Phase
@@ -435,12 +437,15 @@ def test_reports_of_a_replaced_candidate_do_not_count_for_the_next():
 def succeed_coordinator(successor):
     """The coordinator is lost once its candidate delta has left the hubs. Return the new script and that delta."""
     first = run_to_phase(Phase.REDUCE)
-    round_inputs = first.shard_requests[successor].round_inputs if successor in first.shard_requests else None
+    has_template = successor in first.shard_requests
     first.return_shards()
+    template = msgspec.msgpack.decode(
+        first.round.build_template(first.now), type=tuple[RoundInputs, object, object]
+    )
     script = RoundScript(
         live_peers=(),
         previous=first.heartbeat,
-        round_inputs=round_inputs,
+        round_inputs=template[0] if has_template else None,
         now=7.0,
         ballot=(2, 0, successor, 0),
     )

@@ -4,14 +4,14 @@ import numpy as np
 import pytest
 
 from hubfleet.aggregation.encoding import VectorCodec, WrongSumError
-from hubfleet.aggregation.running_sum import RunningSum
+from hubfleet.aggregation.running_sum import RunningSum, compute_sum
 from hubfleet.codec.quantization import Rounding
 from hubfleet.model.files import encode_weights
 from hubfleet.model.header import extract_header
 from hubfleet.model.layout import Layout
 
 SIZES = {"bias": 101, "frozen": 5001, "kernel": 9000, "mean": 33, "other": 2**20}
-TERM_COUNT = 12
+TERM_COUNT = 18
 
 
 @pytest.fixture(scope="module")
@@ -35,7 +35,7 @@ def sum_after_arrivals(codec, chunks, weights, arrivals, terms):
     running_sum, read_keys = RunningSum(codec, 0), set()
     for key in arrivals:
         running_sum.add_term(key, weights[key], codec.chunk_codec.decode_pieces(0, chunks[key]))
-    total = running_sum.compute_sum(terms, b"", lambda key, _: read_keys.add(key) or chunks[key])
+    total = compute_sum(codec, [running_sum], terms, b"", lambda key, _: read_keys.add(key) or chunks[key])
     return bytes(total), read_keys
 
 
@@ -74,6 +74,23 @@ def test_only_irregular_terms_are_read_and_the_order_of_arrival_changes_no_bit(c
 
     assert results == [(results[0][0], {0, 1, 2})] * 3
     assert_equals_sum_in_order(codec, results[0][0], chunks, terms)
+
+
+@pytest.mark.parametrize("factors", [(1e-6,), (1e-6, 3e-7)])
+def test_each_base_round_has_its_own_factor_and_no_term_is_read(codec, factors):
+    rng, running_sums = np.random.default_rng(0), [RunningSum(codec, 0) for _ in factors]
+    chunks, terms = [draw_chunk(codec, rng, rng.lognormal()) for _ in range(2 * TERM_COUNT)], []
+    for key, weight in enumerate(rng.integers(1, 10**5, len(chunks)).tolist()):
+        running_sums[key % len(factors)].add_term(
+            key, weight, codec.chunk_codec.decode_pieces(0, chunks[key])
+        )
+        terms.append(((weight * factors[key % len(factors)], 0.01), key))
+    variances = np.ones(len(codec.chunk_codec.rounded_tensor_names)).tobytes()
+
+    total = compute_sum(codec, running_sums, terms, variances, None)
+
+    assert_equals_sum_in_order(codec, total, chunks, terms)
+    assert all(0 < item.byte_count <= 2.75 * codec.chunk_layout.chunk_size for item in running_sums)
 
 
 @pytest.mark.parametrize("position", [0, 3])

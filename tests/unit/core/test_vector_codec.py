@@ -93,6 +93,15 @@ def create_ledger(sites, capped_peers=0):
     )
 
 
+def compute_error_over_change(ledger, sites):
+    """Return the expected RMS error of a round of independent updates, divided by the RMS of its change."""
+    squares = [sum(count**2 for count in site) for site in sites]
+    site_error = np.average(
+        [choose_site_step_ratio(ledger, len(site), site) ** 2 / 6 for site in sites], weights=squares
+    )
+    return math.sqrt((1 + 0.25**2 / 6 + site_error) * (1 + 0.5**2 / 6) - 1)
+
+
 @pytest.mark.parametrize("history_factor", [0, 1, 8])
 @pytest.mark.parametrize(
     "sites",
@@ -102,11 +111,14 @@ def test_steps_of_the_sites_keep_the_error_of_independent_updates_below_half_of_
     sites, history_factor
 ):
     ledger = create_ledger([[history_factor * count for count in site] for site in sites])
-    squares = [sum(count**2 for count in site) for site in sites]
-    site_error = np.average(
-        [choose_site_step_ratio(ledger, len(site), site) ** 2 / 6 for site in sites], weights=squares
-    )
-    assert math.sqrt((1 + 0.25**2 / 6 + site_error) * (1 + 0.5**2 / 6) - 1) < 0.5
+    assert compute_error_over_change(ledger, sites) < 0.5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a site chooses its step from earlier counts")
+def test_error_is_below_half_of_the_change_when_small_sites_have_most_samples():
+    ledger = create_ledger([[1299, 1466], [483, 1439], [1078, 250], [1120], [1195], [788]])
+    sites = [[380, 541], [654, 75], [324, 369], [1038], [706], [300]]
+    assert compute_error_over_change(ledger, sites) < 0.5
 
 
 def test_small_site_gets_a_coarse_step_unless_it_has_many_samples_and_a_mistaken_count_changes_nothing():

@@ -8,6 +8,7 @@ from hubfleet.model.delta import compute_delta
 from hubfleet.model.files import encode_weights
 from hubfleet.model.header import extract_header
 from hubfleet.model.layout import Layout
+from tests.unit.model.reference import apply_delta
 
 
 def apply_mean(base, delta, sample_counts=(1,)):
@@ -15,7 +16,7 @@ def apply_mean(base, delta, sample_counts=(1,)):
     layout = Layout(extract_header(model))
     vector = layout.decode_delta_file(encode_weights(delta))
     mean = layout.sum_weighted(0, [(count / sum(sample_counts), vector) for count in sample_counts])
-    return layout.decode_weights(layout.apply_delta(model, mean))
+    return layout.decode_weights(apply_delta(layout, model, mean))
 
 
 @pytest.mark.parametrize(

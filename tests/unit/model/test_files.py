@@ -12,6 +12,7 @@ from hubfleet.errors import ConfigurationError, InvalidUpdateError
 from hubfleet.model.files import decode_file, encode_weights, validate_model
 from hubfleet.model.header import extract_header
 from hubfleet.model.layout import Layout
+from tests.unit.model.reference import apply_delta
 
 WEIGHTS = {"a": np.arange(6, dtype=np.float32).reshape(2, 3).T, "b": np.array(7), "c": np.array([True])}
 MODEL = encode_weights(WEIGHTS)
@@ -139,4 +140,4 @@ def test_corrupted_delta_file_raises_only_invalid_update_error(replacements):
     with contextlib.suppress(InvalidUpdateError):
         vector = LAYOUT.decode_delta_file(data)
         LAYOUT.measure_norms(vector)
-        validate_model(LAYOUT.apply_delta(MODEL, vector))
+        validate_model(apply_delta(LAYOUT, MODEL, vector))

@@ -16,6 +16,7 @@ from hubfleet.model.kinds import TensorKinds, describe_contradiction, read_decla
 from hubfleet.model.layout import Layout
 from hubfleet.model.ties import View
 from tests.unit.codec.test_recomputation import add_verified
+from tests.unit.model.reference import apply_delta
 
 ZEROS = np.zeros(8, np.float32)
 MATRIX = np.arange(6, dtype=np.float32).reshape(2, 3)
@@ -154,7 +155,7 @@ def test_mutated_declaration_is_refused_or_usable(seed):
         except ConfigurationError:
             refused_count += 1
         else:
-            assert bytes(layout.apply_delta(mutated, bytes(layout.vector_size))) == mutated
+            assert bytes(apply_delta(layout, mutated, bytes(layout.vector_size))) == mutated
     assert 0 < refused_count <= 100
 
 
@@ -172,7 +173,7 @@ def test_views_stay_equal_and_follow_the_formula(seed, dtype, is_encoded):
         if is_encoded:  # That clears the tied copies.
             chunks = codec.encode_update((0, 0), 1, vector, {}, None).chunks
             vector = codec.decode_chunks(codec.chunk_layout.chunks, chunks)
-        parent, model = model, bytes(layout.apply_delta(model, vector, round_number))
+        parent, model = model, bytes(apply_delta(layout, model, vector, round_number))
 
         assert add_verified(layout, parent, vector, round_number) == model
         weights, storage = decode_file(model), np.zeros((3, 5, 40), dtype)
@@ -196,7 +197,7 @@ def test_transposed_copy_of_a_16_bit_tensor_stays_equal():
     model, change = create_transposed_model(), np.full((4, 8), 2.0**-11, np.float16)
     layout = create_layout(model)
     vector = layout.decode_delta_file(encode_weights({"encoder": change, "decoder": change.T}))
-    result = decode_file(layout.apply_delta(model, vector))
+    result = decode_file(apply_delta(layout, model, vector))
     assert len(np.unique(result["encoder"])) == 2
     assert result["encoder"].tolist() == result["decoder"].T.tolist()
 

@@ -8,6 +8,7 @@ from hubfleet.model.files import encode_weights
 from hubfleet.model.header import extract_header
 from hubfleet.model.kinds import resolve_kinds
 from hubfleet.model.layout import Layout
+from tests.unit.model.reference import apply_delta
 
 KERNEL = np.random.default_rng(0).standard_normal((4, 3, 3, 3), np.float32)
 ONES, ZEROS, COUNTER = np.ones(4, np.float32), np.zeros(4, np.float32), np.array(0)
@@ -121,4 +122,4 @@ def test_float64_variance_that_falls_to_zero_is_not_negative():
     layout = Layout(extract_header(model))
     mean = layout.sum_weighted(0, [(count / 31, (-base).tobytes()) for count in (3, 7, 9, 12)])
     for delta in (mean, np.nextafter(-base, -1).tobytes()):
-        assert not layout.decode_weights(layout.apply_delta(model, delta))["running_var"].any()
+        assert not layout.decode_weights(apply_delta(layout, model, delta))["running_var"].any()

@@ -5,6 +5,7 @@ from hubfleet.model.header import extract_header
 from hubfleet.model.layout import Layout
 from hubfleet.training.fitting import compute_update
 from hubfleet.training.trainer import FitContext
+from tests.unit.model.reference import apply_delta
 
 
 def run_federated_averaging(model, trainers, round_count):
@@ -18,7 +19,7 @@ def run_federated_averaging(model, trainers, round_count):
         ]
         total_count = sum(update.sample_count for update in updates)
         terms = [(update.sample_count / total_count, update.vector) for update in updates]
-        model = layout.apply_delta(model, layout.sum_weighted(0, terms))
+        model = apply_delta(layout, model, layout.sum_weighted(0, terms))
         metrics = updates[0].metrics.items()
         history.append({name: item[0] if isinstance(item, tuple) else item for name, item in metrics})
     return model, history

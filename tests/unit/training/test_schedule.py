@@ -31,6 +31,15 @@ def test_two_hung_trainings_do_not_move_the_start():
     assert create_schedule([*[30] * 18, 150, 3000]).estimate_lead_seconds(SETTINGS) == 30
 
 
+@pytest.mark.parametrize("ordinary_count", range(1, 8))
+def test_one_slow_training_in_a_short_history_does_not_move_the_start(ordinary_count):
+    assert create_schedule([*[30] * ordinary_count, 150]).estimate_lead_seconds(SETTINGS) == 30
+
+
+def test_two_slow_trainings_in_a_short_history_get_a_margin():
+    assert create_schedule([30, 30, 150, 150]).estimate_lead_seconds(SETTINGS) >= 150
+
+
 def test_lasting_change_replaces_the_history():
     assert create_schedule([60] * 50 + [10] * HISTORY_LENGTH).estimate_lead_seconds(SETTINGS) == 10
     assert create_schedule([10] * 50 + [60] * 3).estimate_lead_seconds(SETTINGS) >= 60

@@ -141,7 +141,7 @@ class Observation:
 
     @cached_property
     def peers_by_update_problem(self) -> dict[str, set[int]]:
-        """The live peers that contribute nothing to the model, by the label of the cause."""
+        """The live peers that contribute nothing to the model, and the limited ones, by the label of the cause."""
         ledger, rejected = self.ledger, self.live_peers & self.rejected_peers
         active = ordinary_count = 0
         for entry in reversed(self.recent_rounds):
@@ -153,9 +153,12 @@ class Observation:
             active |= decode_bitmap(ledger.settled.bitmaps.get(base_round, b""))
         # Rounds without updates are reported by themselves, and say nothing about single peers.
         idle = self.live_peers.difference(list_bits(active)) - rejected - self.contributors
+        history = ledger.record.size_history
         return {
             "update rejected": rejected,
             "no recent update": idle if active and not ledger.roster.is_paused else set(),
+            "sample count capped": self.decode_peers(history.capped_peers),
+            "oversized update clipped": self.decode_peers(history.clipped_peers) - self.rejected_peers,
         }
 
     @cached_property
@@ -204,7 +207,7 @@ def diagnose_fleet(observation: Observation) -> Health:
     problems = ([status.fork.summary] if status.fork else []) + _list_own_problems(observation)
     problems += observation.describe_groups(observation.peers_by_other_release)
     if phase not in ("suspended", "locked_out", "joining"):
-        problems += _list_fleet_problems(observation) + _list_limited_peers(observation)
+        problems += _list_fleet_problems(observation)
     if observation.is_connecting:
         problems.append("this peer has just started or resumed, and is connecting")
     elif (status.state == "isolated" or observation.are_promises_overdue) and phase not in (
@@ -350,8 +353,8 @@ def _list_own_problems(observation: Observation) -> list[str]:
     may_found = status.is_fleet_unfounded and not (observation.ledger.round or observation.blocking_peers)
     if status.is_store_unclaimed and may_found:
         problems.append(
-            "if any peer has trained, stop this peer, delete its unused data/ and start it, "
-            "or the re-imaged boxes can found the fleet a second time"
+            "this is normal for a new fleet; only if the fleet has trained before and this box was re-imaged, "
+            "stop this peer, delete its unused data/ and start it, or the fleet can be founded a second time"
         )
     elif status.is_store_unclaimed and not status.is_fleet_unfounded:
         problems.append("this peer's directory is unused, and needs a quorum of started peers")
@@ -362,18 +365,6 @@ def _list_own_problems(observation: Observation) -> list[str]:
         )
     is_recovering = status.state == "recovering" and not status.suspension_reason
     return problems or (["this peer is recovering"] if is_recovering else [])
-
-
-def _list_limited_peers(observation: Observation) -> list[str]:
-    rejected = observation.list_names(observation.rejected_peers)
-    return [
-        f"{label}: {format_list(names)}"
-        for label, names in (
-            ("sample count capped", observation.capped_peers),
-            ("oversized update clipped", sorted(set(observation.clipped_peers).difference(rejected))),
-        )
-        if names
-    ]
 
 
 def _list_fleet_problems(observation: Observation) -> list[str]:

@@ -94,10 +94,13 @@ class FleetStatusExchange:
             }
 
     async def fetch_fleet_status(self) -> FleetStatus | None:
-        """Return a finished liveness check, or None if nobody provides one within the request timeout."""
+        """Return a finished liveness check, or None if nobody provides one within the failure timeout.
+
+        That outlasts the request timeout for which a minority can be between two coordinators.
+        """
         context = self._context
         with suppress(TimeoutError):
-            async with asyncio.timeout(context.settings.request_timeout):
+            async with asyncio.timeout(context.settings.failure_timeout):
                 while self._components.links.channels:
                     with suppress(OSError):
                         return await self._refresh_fleet_status()

@@ -79,7 +79,7 @@ def list_sites(observation: Observation, statistics: Iterable[SiteStatistics]) -
             groups[label] = group.intersection(peer_ids)
         problems = observation.describe_groups(groups)
         is_current = lag == 0 if ledger.round else not observation.contributors.isdisjoint(peer_ids)
-        state: SiteState = "healthy" if is_current else "lagging"
+        state: SiteState = "healthy" if is_current or ledger.roster.is_paused else "lagging"
         if not live_peers:
             state = "unreachable" if observation.fleet_status else "unknown"
         elif problems:
