@@ -41,12 +41,14 @@ FIXTURE_NAMES = [
     "store-v5",
     "store-v6",
     "store-v7",
+    "store-v8",
 ]
 RECOVERED_FIXTURE_NAMES = [
     "store-v4-recovered",
     "store-v5-recovered",
     "store-v6-recovered",
     "store-v7-recovered",
+    "store-v8-recovered",
 ]
 MOVE_FIXTURE_NAMES = ["store-v4-moved", "store-v4-unused"]
 """Those of test_moved_fleets."""
