@@ -32,7 +32,8 @@ def plant_proposal_on_the_first_report(monkeypatch):
 
     def count_report_as_quorum(round_state, *arguments):
         add_candidate_progress(round_state, *arguments)
-        round_state._results = dict.fromkeys(round_state._results, round_state._roster.bitmap)
+        if candidate := round_state._candidate:
+            candidate.results = dict.fromkeys(candidate.results, round_state._roster.bitmap)
 
     monkeypatch.setattr(Round, "_add_candidate_progress", count_report_as_quorum)
 

@@ -27,7 +27,7 @@ import enum
 import logging
 import math
 import random
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import TypeAlias, cast
 
 import msgspec
@@ -97,6 +97,18 @@ class CheckContent:
     """Have other peers repeat the computation of content, and pass the verdict to on_content_checked."""
 
     content: RoundContent
+
+
+@dataclass
+class _Candidate:
+    """A candidate delta with all that is known of it, so that no report can count for another one."""
+
+    delta: CandidateDelta
+    inputs: RoundInputs
+    start_time: float
+    exported_chunks: FreshSet
+    results: dict[CandidateResult, int] = field(default_factory=dict)
+    """The bitmap of the peers that have reported each result."""
 
 
 Action: TypeAlias = CheckContent | RequestShard | EncodedRecord | Heartbeat | Outcome
@@ -171,11 +183,7 @@ class Round:
         """Of the latest close."""
         self._input_ids: frozenset[bytes] | None = None
         self._shard_progress: dict[int, Progress] = {}
-        self._candidate: tuple[CandidateDelta, RoundInputs] | None = None
-        self._candidate_time = now
-        self._exported_chunks = FreshSet(failure_timeout)
-        self._results: dict[CandidateResult, int] = {}
-        """The bitmap of the peers that have reported each result of _candidate."""
+        self._candidate: _Candidate | None = None
         self._proposal: bytes | None = None
         self.recorder = RoundRecorder(timing, previous, now)
 
@@ -204,17 +212,15 @@ class Round:
             self._progress_time = now
 
     def _add_candidate_progress(self, progress: CandidateProgress, now: float) -> None:
-        if self._candidate is None or progress.candidate_id != self._candidate[0].id:
+        if self._candidate is None or progress.candidate_id != self._candidate.delta.id:
             return
-        self._exported_chunks.add(decode_bitmap(progress.exported_chunks), now)
-        known = dict(self._results)
+        self._candidate.exported_chunks.add(decode_bitmap(progress.exported_chunks), now)
+        known = dict(results := self._candidate.results)
         for result, peer_ids in progress.replicas:
-            self._results[result] = known.get(result, 0) | make_bitmap(peer_ids)
-            if self._results[result] != known.get(result):
-                self.recorder.last_peers["disseminate"] = list_bits(
-                    self._results[result] & ~known.get(result, 0)
-                )[-1:]
-        if progress.is_advancing or self._results != known:
+            results[result] = known.get(result, 0) | make_bitmap(peer_ids)
+            if new_peers := results[result] & ~known.get(result, 0):
+                self.recorder.last_peers["disseminate"] = list_bits(new_peers)[-1:]
+        if progress.is_advancing or results != known:
             self._progress_time = now
 
     def on_earlier_candidate(self, candidate: CandidateDelta, inputs: RoundInputs, now: float) -> None:
@@ -226,11 +232,8 @@ class Round:
         except ValueError:
             return
         if self.phase <= Phase.COLLECT and self._content is None and inputs.plan_id == candidate.plan_id:
-            self._candidate, self._candidate_time, self._input_ids = (
-                (candidate, inputs),
-                now,
-                frozenset(inputs.submitted_ids),
-            )
+            self._set_candidate(candidate, inputs, now)
+            self._input_ids = frozenset(inputs.submitted_ids)
 
     def start_liveness_check(self) -> None:
         self.liveness.start_check()
@@ -334,7 +337,7 @@ class Round:
         if self._replacement:
             self._advance_replacement(self._replacement, now)
         elif self._candidate and self.phase != Phase.ACCEPT:
-            self._propose_reported_model(*self._candidate, now)
+            self._propose_reported_model(now)
         if Phase.PREPARE < self.phase < Phase.ACCEPT and not self._replacement:
             self._replace_workers(now)
             if self._should_defer_batches(now):
@@ -376,8 +379,8 @@ class Round:
             self._enter_phase(Phase.ACCEPT, now)
             return
         if self._candidate:
-            self._plan_id = self._candidate[0].plan_id
-            self._start_dissemination(*self._candidate, now)
+            self._plan_id = self._candidate.delta.plan_id
+            self._start_dissemination(self._candidate.delta, self._candidate.inputs, now)
             return
         # The first plan releases the syncs of updates, which would delay the remaining promises.
         # In a large fleet some promise is always late, so the rest of phase 1 overlaps with the uploads.
@@ -398,9 +401,9 @@ class Round:
         if not Phase.PREPARE < self.phase < Phase.ACCEPT:
             return
         inputs = RoundInputs(candidate.plan_id, (), (), (), {}, (), SizeHistory())
-        if self._candidate != (candidate, inputs):
+        if self._candidate is None or self._candidate.delta != candidate:
             self._start_dissemination(candidate, inputs, now)
-        self._propose_reported_model(candidate, inputs, now)
+        self._propose_reported_model(now)
         has_source = self.liveness.get_live_peers(now) & make_bitmap(candidate.hubs)
         if now - self._progress_time > (self._get_stall_timeout() if has_source else self._failure_timeout):
             logger.warning("round %d goes on without its new model", self._ledger.round + 1)
@@ -477,8 +480,9 @@ class Round:
         return self._content.get_shard_owners(hub) & ~make_bitmap(self.assignment.hubs)
 
     def _count_unexported_chunks(self, now: float) -> dict[int, int]:
-        exported = self._exported_chunks.get_bitmap(now)
-        shards = self._candidate[0].shards if self._candidate else {}
+        if self._candidate is None:
+            return {}
+        exported, shards = self._candidate.exported_chunks.get_bitmap(now), self._candidate.delta.shards
         return {hub: sum(not has_bit(exported, index) for index in shard) for hub, shard in shards.items()}
 
     def get_awaited_peers(self, now: float) -> int:
@@ -494,8 +498,8 @@ class Round:
             self.assignment.hubs
         )
         return (
-            bool(self._candidate)
-            and now < self._candidate_time + timeout
+            self._candidate is not None
+            and now < self._candidate.start_time + timeout
             and not any(self._count_unexported_chunks(now).values())
         )
 
@@ -588,30 +592,40 @@ class Round:
         if content.is_confirmed and len(content.finished_shards) == len(content.shards):
             self._start_dissemination(content.build_candidate(), content.round_inputs, now)
 
+    def _set_candidate(self, delta: CandidateDelta, inputs: RoundInputs, now: float) -> None:
+        """The reports stay only if delta has the same bytes as the previous candidate."""
+        if (known := self._candidate) and known.delta.id == delta.id:
+            self._candidate = _Candidate(delta, inputs, now, known.exported_chunks, known.results)
+        else:
+            self._candidate = _Candidate(delta, inputs, now, FreshSet(self._failure_timeout))
+
     def _start_dissemination(self, candidate: CandidateDelta, inputs: RoundInputs, now: float) -> None:
-        if self._candidate is None or self._candidate[0].id != candidate.id:
-            self._exported_chunks, self._results = FreshSet(self._failure_timeout), {}
-        self._candidate, self._candidate_time = (candidate, inputs), now
+        self._set_candidate(candidate, inputs, now)
         self._enter_phase(Phase.DISSEMINATE, now)
         for hub, shard in candidate.shards.items():
             self._shard_progress[hub] = Progress(
                 len(shard), now, self.assignment.estimate_export_window(hub, now)
             )
 
-    def _propose_reported_model(self, candidate: CandidateDelta, inputs: RoundInputs, now: float) -> None:
+    def _propose_reported_model(self, now: float) -> None:
         """A change of the membership also needs the model on a quorum of the new roster (rule S1)."""
+        assert self._candidate is not None
+        candidate, inputs, results = self._candidate.delta, self._candidate.inputs, self._candidate.results
         able = self.liveness.get_possible_voters(now)
-        result = next(
-            (item for item, peers in self._results.items() if self._roster.is_quorum(peers & able)), None
-        )
+        result = next((item for item, peers in results.items() if self._roster.is_quorum(peers & able)), None)
         if result is None:
             return
         pending_change, ledger = self._pending_change, self._ledger
-        if pending_change and not pending_change.is_staged(self._results[result], now):
+        if pending_change and not pending_change.is_staged(results[result], now):
             if pending_change.has_live_quorum(now) and now - self._progress_time < self._get_stall_timeout():
                 return
             logger.warning("proposing round %d without its roster change", ledger.round + 1)
             pending_change = self._pending_change = None
+        is_replaced = pending_change is not None and pending_change.change.decode().replacement is not None
+        assert is_replaced == (candidate.model is not None), "only a Replacement commits a whole model"
+        assert (
+            candidate.delta or result.model.sha256 == (candidate.model or ledger.record.body.model).sha256
+        ), "a round without a delta has the model of its Replacement or of its parent"
         rejections = (*inputs.rejections, *self._reject_lost_updates(inputs))
         for rejection in rejections:
             logger.warning("rejecting update %s: %s", rejection.update.id, rejection.reason)
@@ -644,8 +658,8 @@ class Round:
     def build_template(self, now: float) -> bytes:
         """Return what is known of the record of the candidate delta. See dissemination/record_patch.py."""
         assert self._candidate is not None
-        (candidate, inputs), live_peers = self._candidate, self.liveness.get_live_peers(now)
-        report = self.recorder.encode_report(inputs, live_peers, now)
+        candidate, inputs = self._candidate.delta, self._candidate.inputs
+        report = self.recorder.encode_report(inputs, self.liveness.get_live_peers(now), now)
         return msgspec.msgpack.encode((inputs, candidate, report))
 
     def _reject_lost_updates(self, inputs: RoundInputs) -> list[Rejection]:
@@ -700,7 +714,7 @@ class Round:
         """A heartbeat leaves once per interval, and whenever more than its times and counts would change."""
         last, assignment, open_time = self._heartbeat, self.assignment, self._timing.open_time
         quorum_age = self.liveness.get_promise_age(self._roster.is_quorum, now)
-        candidate = self._candidate[0] if self._candidate and not self._proposal else None
+        candidate = self._candidate.delta if self._candidate and not self._proposal else None
         separated_peers = encode_bitmap(self.admission.separated_peers)
         content = quorum_age is not None, self._plan_id, candidate, self._proposal, separated_peers
         interval = self._settings.heartbeat_interval

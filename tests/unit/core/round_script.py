@@ -18,11 +18,12 @@ from hubfleet.ledger.change import sign_change
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import EncodedRecord, ModelManifest
+from hubfleet.ledger.replacement import ModelFormat, Replacement
 from hubfleet.membership.pending_change import PendingRosterChange, ProposeChange
 from hubfleet.model.files import encode_weights
 from hubfleet.model.header import extract_header
 from hubfleet.model.layout import Layout
-from hubfleet.overlay.plan import CandidateProgress, CandidateResult, split_into_shards
+from hubfleet.overlay.plan import CandidateDelta, CandidateProgress, CandidateResult, split_into_shards
 from hubfleet.runtime.buffers import compute_digest
 from tests.unit.core.builders import create_manifest, create_roster
 
@@ -33,6 +34,8 @@ LAYOUT = Layout(extract_header(encode_weights({"weight": np.zeros(12, np.float32
 CHUNK_LAYOUT = ChunkLayout(LAYOUT.vector_size)  # 6 chunks, 2 for each hub.
 CALCULATOR = ChecksumCalculator(LAYOUT, CHUNK_LAYOUT.chunk_size)
 RESULT, WRONG_RESULT = (CandidateResult(ModelManifest.from_model(model)) for model in (b"correct", b"wrong"))
+UNCHANGED_RESULT = CandidateResult(ModelManifest.from_model(bytes(64)))
+"""Of a round without a delta."""
 DISSEMINATION_SECONDS = 5.0
 """Of the previous round."""
 USUAL_FLAGS = Flag.HEALTHY | Flag.CONTRIBUTING | Flag.PROMISED
@@ -195,7 +198,12 @@ class RoundScript:
         )
         self.respond()
 
-    def propose_change(self, is_probe=False, **fields):
+    def propose_replacement(self, manifest, source):
+        replacement = Replacement(manifest.sha256, manifest.size, ModelFormat(LAYOUT.header, None, ()))
+        candidate = CandidateDelta(0, (source,), None, None, model=manifest)
+        return self.propose_change(candidate=candidate, replacement=replacement)
+
+    def propose_change(self, is_probe=False, candidate=None, **fields):
         """Return the number of live voters in the new roster."""
         ledger = self.ledger
         change = sign_change(ledger.roster, ledger.round, lambda purpose, data: b"signature", **fields)
@@ -203,7 +211,7 @@ class RoundScript:
             change, ledger.roster, ledger.build_roster(change), self.round.liveness
         )
         live_count = self.round.on_change(
-            ProposeChange(ledger.round + 1, change, is_probe), pending_change, self.now
+            ProposeChange(ledger.round + 1, change, is_probe, candidate=candidate), pending_change, self.now
         )
         self.advance()
         return live_count

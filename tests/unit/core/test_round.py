@@ -18,6 +18,7 @@ from tests.unit.core.round_script import (
     DISSEMINATION_SECONDS,
     PEERS,
     RESULT,
+    UNCHANGED_RESULT,
     USUAL_FLAGS,
     WRONG_RESULT,
     RoundScript,
@@ -126,7 +127,7 @@ def test_round_without_updates_needs_no_shards_and_keeps_the_quorum_rule():
         {},
         None,
     )
-    script.report_candidate({RESULT: QUORUM})
+    script.report_candidate({UNCHANGED_RESULT: QUORUM})
     assert script.list_included_peers() == []
 
 

@@ -11,7 +11,14 @@ from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
 from tests.unit.core.builders import commit_round, create_roster
-from tests.unit.core.round_script import PEERS, RESULT, USUAL_FLAGS, RoundScript, create_ledger
+from tests.unit.core.round_script import (
+    PEERS,
+    RESULT,
+    UNCHANGED_RESULT,
+    USUAL_FLAGS,
+    RoundScript,
+    create_ledger,
+)
 
 
 def test_short_collect_timeout_closes_the_first_plan():
@@ -27,7 +34,7 @@ def test_round_whose_shards_fail_under_every_ballot_closes_without_batches():
         script.run_for(5.0)
         ballot = (script.ballot[0] + 1, 0, 0, 0)
         script = RoundScript(previous=script.heartbeat, now=script.now + 5.0, ballot=ballot)
-    script.report_candidate({RESULT: PEERS})
+    script.report_candidate({UNCHANGED_RESULT: PEERS})
     assert script.list_included_peers() == []
     assert COMMIT_INTERVAL_SECONDS - 30 < script.now < COMMIT_INTERVAL_SECONDS
 
@@ -53,7 +60,7 @@ def test_slow_round_with_a_spare_deferral_keeps_the_commit_interval(settings, is
     script.return_shards()
     script.report_candidate(is_advancing=True)
     script.run_for(COMMIT_INTERVAL_SECONDS - 10)
-    script.report_candidate({RESULT: PEERS})
+    script.report_candidate({UNCHANGED_RESULT if is_deferred else RESULT: PEERS})
     assert script.list_included_peers() == ([] if is_deferred else [*PEERS])
 
 

@@ -65,7 +65,7 @@ def test_successor_does_not_wait_for_a_dead_site_past_the_latest_close():
         first.ledger,
         PEERS[:6],
         first.heartbeat,
-        first.round._candidate[1],
+        first.round._candidate.inputs,
         555.0,
         (2, 0, 0, 0),
         open_time=530.0,
