@@ -98,7 +98,7 @@ class PeerComponents:
             state.report_error,
             elevator.get_ineligible_neighbours,
         )
-        ShardReducer(context, vector_store, disseminator.server.publish_shard)
+        ShardReducer(context, current_plan, vector_store, disseminator.server.publish_shard)
         placement = ReplicaPlacement(context.roster)
         context.roster_changed.subscribe(lambda: placement.set_roster(context.roster))
         self.history: History = History(context, links, store, disseminator, placement)

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from hubfleet import Client
+from hubfleet.api.client import client as client_module
 from hubfleet.errors import ConfigurationError, UnavailableError
 
 
@@ -49,7 +50,9 @@ def test_timeout_applies_to_a_silent_peer(listener):
         encode_response(429, '{"error": "too_many_requests", "message": ""}'),
     ],
 )
-def test_submission_is_retried(listener, first_response):
+def test_submission_is_retried_with_a_warning(listener, first_response, monkeypatch, caplog):
+    monkeypatch.setattr(client_module, "_WARNING_INTERVAL_SECONDS", 0)
+
     def serve_responses():
         for response in (first_response, encode_response(202, '{"update_id": "id"}')):
             with listener.accept()[0] as connection, connection.makefile("rb") as stream:
@@ -60,6 +63,7 @@ def test_submission_is_retried(listener, first_response):
     with ThreadPoolExecutor(1) as pool:
         pool.submit(serve_responses)
         assert create_client(listener).submit_update(b"", base_round=0, sample_count=1, timeout=60) == "id"
+    assert "retrying POST /v1/updates" in caplog.text
 
 
 def test_error_that_arrives_before_the_body_is_sent_is_raised(listener):

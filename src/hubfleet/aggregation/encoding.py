@@ -82,6 +82,7 @@ class VectorCodec:
         assert checksum is not None
         manifest = Manifest.from_update(update, metrics, norms, checksum)
         chunk_layout = raw_layout.with_sizes([len(chunk) for chunk in chunks])
+        # Otherwise chunks are the bytes of vector, which the digests of the id already cover.
         if chunk_layout.chunk_sizes or rounding or self.layout.tied_copies:
             digests = [
                 digest

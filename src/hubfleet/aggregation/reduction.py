@@ -22,10 +22,12 @@ from hubfleet.aggregation.weighted_sum import sum_chunks
 from hubfleet.codec.checksum import Checksum, combine_checksums
 from hubfleet.codec.quantization import Rounding, RoundingError
 from hubfleet.context import PeerContext
+from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.record import Adjustment, Batch, Digest, LastChange, Rejection, RoundNumber, ServerStep
 from hubfleet.ledger.roster import PeerId
 from hubfleet.ledger.size_history import SizeHistory
 from hubfleet.model.layout import Coefficient
+from hubfleet.overlay.plan import CurrentPlan
 from hubfleet.runtime.buffers import Buffer, compute_digest, compute_message_digest
 from hubfleet.runtime.milestones import Milestone, log_milestone
 from hubfleet.runtime.tasks import run_concurrently
@@ -109,38 +111,53 @@ def _normalize_weights(
     return (first_sum, second_sum), shares
 
 
+def _has_failed(task: asyncio.Task[Shard | Exception]) -> bool:
+    return task.done() and not (isinstance(result := task.result(), Shard) and result.chunk_digests)
+
+
 class ShardReducer:
     def __init__(
         self,
         context: PeerContext,
+        current_plan: CurrentPlan,
         vector_store: VectorStore,
         publish_shard: Callable[[int, int, Sequence[Buffer]], None],
     ) -> None:
         """publish_shard receives the round, the first chunk's index and the encoded chunks of each shard."""
         self._job: tuple[ReduceShard, asyncio.Task[Shard | Exception]] | None = None
         self._context = context
+        self._current_plan = current_plan
         self._vector_store = vector_store
         self._publish_shard = publish_shard
         context.ledger_changed.subscribe(self._on_ledger_changed)
+        current_plan.changed.subscribe(self._on_plan_changed)
         context.messenger.serve(ReduceShard, self._serve_shard)
         context.messenger.serve(SumChunks, self._serve_sum)
 
     def _on_ledger_changed(self) -> None:
         if self._job and self._job[0].round <= self._context.ledger.round:
+            self._cancel_job()
+
+    def _on_plan_changed(self) -> None:
+        """An excluded hub gets no further request, and its retries would occupy its downlink until the commit."""
+        if (plan := self._current_plan.plan) and has_bit(plan.excluded_peers, self._context.peer_id):
+            self._cancel_job()
+
+    def _cancel_job(self) -> None:
+        if self._job:
             self._job[1].cancel()
             self._job = None
 
     async def _serve_shard(self, sender: int, request: ReduceShard, payload: Buffer) -> Reply:
-        """A repeated request joins the computation in progress, and any other replaces it."""
+        """A repeated request joins the computation, unless that has failed. Any other request replaces it."""
         chunk_layout = self._vector_store.chunk_layout
         shard = chunk_layout.get_chunks(request.first_chunk, request.chunk_count)
         is_placed = all(chunk_layout.is_valid_shard_map(shard_map) for shard_map, _ in request.groups)
         if not is_placed or not self._vector_store.calculator.is_well_formed(request.checksum):
             raise RefusedError("the checksum or a placement does not fit the vector")
         computation = msgspec.structs.replace(request, is_confirmed=True)
-        if self._job is None or self._job[0] != computation:
-            if self._job:
-                self._job[1].cancel()
+        if self._job is None or self._job[0] != computation or _has_failed(self._job[1]):
+            self._cancel_job()
             self._job = computation, self._context.tasks.spawn(self._reduce_shard(request, shard))
         await asyncio.wait([task := self._job[1]])
         if task.cancelled():

@@ -50,6 +50,10 @@ class ReadBackError(CorruptionError):
     """A vector that has just been written cannot be read."""
 
 
+class WrongEncodingError(CorruptionError):
+    """The disk has the encoding of an own update intact, but it does not match the update's checksum."""
+
+
 class VectorKind(enum.IntEnum):
     UPDATE = 0  # One update, kept durably until it is settled.
     BATCH = 1  # Another relay's sum, to be sent on.
@@ -169,8 +173,10 @@ class VectorFiles:
                     entry.verified_chunks.update(chunks)
                     continue
             if is_own_update:
-                self.can_read = False
-                raise ReadBackError("the encoding of its own update does not match its checksum")
+                digest = entry.manifest.digest.hex()
+                raise WrongEncodingError(
+                    f"the encoding {digest} of its own update does not match its checksum"
+                )
             raise CorruptionError(CHECKSUM_ERROR_REASON)
 
     def _add_to_running_sums(self, entry: Entry, pieces: list[Piece]) -> None:

@@ -156,7 +156,11 @@ class ChunkCodec:
         frame = entropy.compress_frame(table.tobytes())
         header = _HEADER.pack(len(frame), len(encoded_codes))
         data = b"".join([header, frame, encoded_codes, *(item.raw_values for item in pieces)])
-        return EncodedChunk(data if len(data) < len(values) else self.join_pieces(pieces), pieces, variances)
+        if len(data) >= len(
+            values
+        ):  # A lossless raw chunk is values itself, including the sign of each zero.
+            data = self.join_pieces(pieces) if steps or is_cleared.any() else values
+        return EncodedChunk(data, pieces, variances)
 
     def decode(self, index: int, data: Buffer) -> Buffer:
         """Return the values of a chunk. Raises CorruptChunkError. Only a raw value can be a NaN or an infinity."""

@@ -3,10 +3,12 @@
 import asyncio
 import functools
 import logging
+import math
 from collections.abc import Callable, Mapping
 from typing import Any
 
 from hubfleet.errors import ConflictError, InvalidUpdateError, NotFoundError, PrunedError, UnavailableError
+from hubfleet.ledger.record import parse_update_key
 from hubfleet.peer.peer import Peer
 from hubfleet.runtime.tasks import get_time, run_until_first
 from hubfleet.training.fitting import Executor, LocalUpdate, TrainerError
@@ -20,6 +22,8 @@ MAX_RESTART_DELAY_SECONDS = 60.0
 SUPERVISION_INTERVAL_SECONDS = 1.0
 MIN_RETRY_DELAY_SECONDS = 0.1
 MAX_RETRY_DELAY_SECONDS = 5.0
+SUBMIT_STALL_SECONDS = 30.0
+"""A submission that has failed for this long is shown in the status, and may be abandoned for a newer round."""
 
 _logger = logging.getLogger(__name__)
 
@@ -99,8 +103,8 @@ class TrainingRunner:
                 # No variable holds the model, so that the executor can release it before the trainer runs.
                 update = await self._executor.fit(await self._peer.get_model(base_round), context)
             self._restart_delay = MIN_RESTART_DELAY_SECONDS
-            if update:
-                await self._submit_update(base_round, update, record_hash)
+            if update and not await self._submit_update(base_round, update, record_hash):
+                return False
         except TrainerError as error:
             self._delay_restart(error)
         except (ConflictError, InvalidUpdateError) as error:
@@ -112,19 +116,36 @@ class TrainingRunner:
             return update is not None
         return False
 
-    async def _submit_update(self, base_round: int, update: LocalUpdate, record_hash: bytes | None) -> str:
+    async def _submit_update(self, base_round: int, update: LocalUpdate, record_hash: bytes | None) -> bool:
+        """Return whether update was acknowledged. It is abandoned if it keeps failing while rounds commit."""
         if self._on_submit:
             self._on_submit(base_round)
-        delay = MIN_RETRY_DELAY_SECONDS
+        delay, stall_time, stall_round = MIN_RETRY_DELAY_SECONDS, math.inf, math.inf
         while True:
+            round_number = self._peer.get_status().round
             try:
-                return await self._peer.submit_update(
+                await self._peer.submit_update(
                     base_round, update.sample_count, update.vector, update.metrics, record_hash
                 )
+                return True
             except UnavailableError as error:
                 _logger.info("retrying the update in %.1f s: %s", delay, error)
+                message = f"the update for base round {base_round} is not acknowledged: {error}"
+            stall_time = min(stall_time, get_time() + SUBMIT_STALL_SECONDS)
+            if get_time() >= stall_time:
+                if message != self._peer.trainer_error:
+                    self._report_error(message)
+                if round_number is not None:
+                    stall_round = min(stall_round, round_number)
+                    if round_number > stall_round and not await self._is_stored(base_round):
+                        return False
             await asyncio.sleep(delay)
             delay = min(2 * delay, MAX_RETRY_DELAY_SECONDS)
+
+    async def _is_stored(self, base_round: int) -> bool:
+        """Return whether the update only lacks its second copy, behind which a newer one would queue."""
+        peer_id, _ = self._peer.get_partition()
+        return (peer_id, base_round) in map(parse_update_key, await self._peer.list_held_updates())
 
     def _delay_restart(self, error: TrainerError) -> None:
         self._report_error(str(error))

@@ -5,6 +5,7 @@ from functools import partial
 
 from hubfleet.aggregation.encoding import choose_site_step_ratio
 from hubfleet.aggregation.manifest import MAX_METRIC_COUNT, MAX_METRIC_NAME_LENGTH, Metrics
+from hubfleet.aggregation.vector_files import WrongEncodingError
 from hubfleet.aggregation.vector_store import Entry, VectorKind, VectorStore
 from hubfleet.codec.quantization import UPDATE_STEP_RATIO, RoundingError
 from hubfleet.context import PeerContext
@@ -43,18 +44,34 @@ class Updates:
         self._pending_keys = pending_keys
 
     async def submit(self, base_round: int, sample_count: int, vector: Buffer, metrics: Metrics) -> str:
-        """base_round must not be above the ledger's round."""
-        context, vector_store, key = self._context, self._vector_store, (self._context.peer_id, base_round)
+        """base_round must not be above the ledger's round.
+
+        The encoding is deterministic, so an error that repeats follows from vector, and any other from this machine.
+        """
         _check_numbers(base_round, sample_count, metrics)
-        step_ratio = self._choose_step_ratio(sample_count)
-        try:
-            manifest, chunks, digests = await context.disk.run(
-                partial(vector_store.codec.encode_update, key, sample_count, vector, metrics, step_ratio)
-            )
-        except RoundingError as error:
-            context.faults.report_own_fault(error)
-            raise UnavailableError(f"cannot encode the update: {error}") from error
-        del vector
+        step_ratio, previous_error = self._choose_step_ratio(sample_count), None
+        while True:
+            try:
+                update_id = await self._store_update(base_round, sample_count, vector, metrics, step_ratio)
+                break
+            except (RoundingError, WrongEncodingError) as error:
+                if str(error) == previous_error:
+                    raise InvalidUpdateError(f"the update cannot be encoded: {error}") from error
+                if previous_error:
+                    self._context.faults.report_own_fault(error)
+                    raise UnavailableError(f"cannot encode the update: {error}") from error
+                previous_error = str(error)
+        if previous_error:
+            self._context.faults.report_own_fault(previous_error)
+        return update_id
+
+    async def _store_update(
+        self, base_round: int, sample_count: int, vector: Buffer, metrics: Metrics, step_ratio: float | None
+    ) -> str:
+        context, vector_store, key = self._context, self._vector_store, (self._context.peer_id, base_round)
+        manifest, chunks, digests = await context.disk.run(
+            partial(vector_store.codec.encode_update, key, sample_count, vector, metrics, step_ratio)
+        )
         update = manifest.updates[0]
         if context.ledger.settled.is_open(update.key):
             self._check_pending(update)
@@ -64,6 +81,8 @@ class Updates:
             entry = vector_store.open_entry(manifest, VectorKind.UPDATE)
             try:
                 await vector_store.write(entry, entry.chunk_layout.blocks, chunks, digests)
+            except WrongEncodingError:
+                raise
             except OSError as error:
                 if context.ledger.settled.is_open(update.key):
                     raise UnavailableError(f"cannot write the update to disk: {error}") from error

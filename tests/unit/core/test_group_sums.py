@@ -24,7 +24,7 @@ def test_mean_of_equal_large_integer_deltas_is_exact_in_any_number_of_groups(gro
     chunk_layout, calculator = codec.chunk_layout, codec.calculator
     store = SimpleNamespace(codec=codec, run_on_disk=asyncio.to_thread)
     reducer = ShardReducer(
-        mock.Mock(), store, lambda round_number, first, chunks: shards.append(b"".join(chunks))
+        mock.Mock(), mock.Mock(), store, lambda round_number, first, chunks: shards.append(b"".join(chunks))
     )
 
     async def sum_group(shard_map, terms, chunks):

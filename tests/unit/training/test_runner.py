@@ -4,6 +4,7 @@ import subprocess
 import sys
 import tracemalloc
 from pathlib import Path
+from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import numpy as np
@@ -13,6 +14,7 @@ import uvloop
 from threadpoolctl import threadpool_limits
 
 from hubfleet.errors import ConfigurationError, ConflictError, PrunedError, UnavailableError
+from hubfleet.ledger.record import Update
 from hubfleet.model.files import encode_weights
 from hubfleet.model.header import extract_header
 from hubfleet.model.layout import Layout
@@ -33,6 +35,7 @@ class FakePeer:
         self.layout = Layout(extract_header(model))
         self.model = model
         self.trainer_warning = self.trainer_error = None
+        self.reported_round = 0
         self.attempts = []
         self.submit_errors = []
         self.outcomes = {}
@@ -55,6 +58,9 @@ class FakePeer:
 
     async def get_model(self, round_number):
         return self.model
+
+    def get_status(self):
+        return SimpleNamespace(round=self.reported_round)
 
     def get_config(self, base_round):
         return {}
@@ -224,6 +230,30 @@ def test_unavailable_peer_receives_the_same_update_again():
             update = await peer.run_round(0)
         assert peer.attempts == [update] * 3
         assert submitted_rounds == [0]
+
+    uvloop.run(run_scenario())
+
+
+def test_stalled_submission_is_reported_and_abandoned_for_a_newer_round(monkeypatch):
+    monkeypatch.setattr(runner_module, "SUBMIT_STALL_SECONDS", 0)
+
+    async def run_scenario():
+        peer = FakePeer()
+        peer.submit_update = AsyncMock(side_effect=UnavailableError("cannot write"))
+        async with start_runner(peer, "noop"):
+            outcome = asyncio.create_task(peer.run_round(0))
+            await wait_until(lambda: peer.submit_update.call_count > 10)
+            assert peer.trainer_error == "the update for base round 0 is not acknowledged: cannot write"
+            assert not outcome.done()
+            peer.reported_round = 1
+            peer.list_held_updates = AsyncMock(return_value=[Update(0, 0, 1, bytes(16)).id])
+            await wait_until(lambda: peer.list_held_updates.call_count > 10)
+            assert not outcome.done()
+            peer.list_held_updates.return_value = []
+            assert await outcome == "skipped"
+            del peer.submit_update
+            assert await peer.run_round(1) == peer.attempts[0]
+            assert peer.trainer_error is None
 
     uvloop.run(run_scenario())
 

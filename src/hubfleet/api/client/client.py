@@ -4,6 +4,7 @@ import hashlib
 import http.client
 import ipaddress
 import json
+import logging
 import math
 import os
 import time
@@ -53,8 +54,11 @@ _DEADLINE_MARGIN_SECONDS = 5.0
 _SEND_BYTES = 2**18
 """The timeout of a socket covers one whole sendall, so a body is sent in slices."""
 _RETRIED_STATUSES = frozenset({408, 429, 503})
+_WARNING_INTERVAL_SECONDS = 60.0
 _MIN_RETRY_DELAY_SECONDS = 0.05
 _MAX_RETRY_DELAY_SECONDS = 2.0
+
+_logger = logging.getLogger(__name__)
 
 ResultT = TypeVar("ResultT")
 
@@ -230,8 +234,19 @@ class Client:
         self._base_hashes.mark_answered(base_round)
 
     def _post_with_retries(self, target: str, body: Sequence[Buffer] | None, timeout: float | None) -> bytes:
-        deadline = _compute_deadline(timeout)
-        return _retry_until(deadline, lambda: self._send_request("POST", target, body, deadline))
+        deadline, warning_time = _compute_deadline(timeout), time.monotonic() + _WARNING_INTERVAL_SECONDS
+
+        def send_request() -> bytes:
+            nonlocal warning_time
+            try:
+                return self._send_request("POST", target, body, deadline)
+            except HubfleetError as error:
+                if error.http_status in _RETRIED_STATUSES and warning_time <= time.monotonic() < deadline:
+                    warning_time = time.monotonic() + _WARNING_INTERVAL_SECONDS
+                    _logger.warning("hubfleet is retrying POST %s: %s", target.partition("?")[0], error)
+                raise
+
+        return _retry_until(deadline, send_request)
 
     def get_update_status(self, update_id: str) -> UpdateView:
         return self._get_json(f"/v1/updates/{quote(update_id, safe='')}", UpdateView)
