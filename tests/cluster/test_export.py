@@ -1,5 +1,13 @@
 """`hubfleet export` replaces a file only if the fleet still stores its content."""
 
+import hashlib
+from contextlib import nullcontext
+from unittest.mock import Mock
+
+import pytest
+
+from hubfleet.cli.history import _check_replaceable
+from hubfleet.errors import ConfigurationError
 from tests.cluster.admin_commands import run_as_admin, run_through_peer
 from tests.cluster.workload import NO_COLLECT_TIMEOUT
 
@@ -40,3 +48,18 @@ def test_export_is_not_replaced_through_a_peer_that_has_missed_its_pruning(creat
 
     assert path.read_bytes() == content
     assert result.returncode == 1 and "may have been pruned" in result.stderr
+
+
+@pytest.mark.parametrize("is_expired", [False, True])
+def test_export_is_not_replaced_if_its_round_expires_until_a_quorum_answers(tmp_path, is_expired):
+    """The peer has missed the expiry, and still lists its own copy. Retention changes no roster version."""
+    (path := tmp_path / "saved.safetensors").write_bytes(b"round 2")
+    client = Mock(**{"get_holders.return_value": ["north-1"]})
+    client.get_status.return_value = Mock(round=2, oldest_round=0)
+    client.get_round.return_value = Mock(model_hash=hashlib.sha256(b"round 2").hexdigest())
+    client.get_ledger = lambda: Mock(
+        is_pruned=lambda number, is_confirmed=client.confirm_roster.called: is_expired and is_confirmed
+    )
+
+    with pytest.raises(ConfigurationError, match="would lose") if is_expired else nullcontext():
+        _check_replaceable(client, path, Mock(model_hash="other"), len(b"round 2"))

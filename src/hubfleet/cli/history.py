@@ -277,7 +277,9 @@ def _check_replaceable(client: AdminClient, path: Path, view: RoundView, model_s
                         f"{path} has round {round_number}, which may have been pruned ({error}); "
                         "choose another --output, or add --overwrite"
                     ) from error
-                return
+                # Rounds expire without a roster change, and the peer may have caught up only just now.
+                if not client.get_ledger().is_pruned(round_number):
+                    return
     raise ConfigurationError(
         f"replacing {path} would lose its content (SHA-256 {file_hash}), which is not known to be a stored "
         "round; choose another --output, or add --overwrite"
