@@ -48,6 +48,8 @@ class DrainReport:
     """No reachable peer has an intact copy."""
     unplaced_rounds: list[int]
     """Fewer than MIN_COPY_COUNT staying peers are reachable and can store them."""
+    absent_rounds: tuple[int, ...] = ()
+    """The unavailable_rounds that no member has listed. It is empty unless every member has answered."""
 
 
 class ArchiveDrain:
@@ -147,7 +149,8 @@ class ArchiveDrain:
         self._work_seconds += get_time() - self._advance_time
         self._advance_time = get_time()
         unavailable = sorted(filter(self._is_retained, self._unavailable))
-        return DrainReport(len(self._pending), unavailable, sorted(self._unplaced))
+        absent = () if self._unreachable else (item for item in unavailable if item not in self._stored_by)
+        return DrainReport(len(self._pending), unavailable, sorted(self._unplaced), tuple(absent))
 
     def _get_first_round(self) -> int:
         return self._context.roster.oldest_record_round

@@ -27,7 +27,7 @@ from hubfleet.ledger.record import Commit, RoundNumber
 from hubfleet.overlay.links import Links
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.lru_cache import LruCache
-from hubfleet.runtime.tasks import get_time
+from hubfleet.runtime.tasks import collect_responses, get_time
 from hubfleet.store.round_store import RoundStore
 from hubfleet.transport.channel import BusyError, Message, RefusedError, ResponseT
 from hubfleet.transport.messenger import Reply
@@ -61,6 +61,7 @@ class ConfirmRound(Message, frozen=True):
     """Answered with whether the receiver has verified its copy of branch.round since the request arrived."""
 
     branch: Branch
+    needs_model: bool = True
 
 
 class History:
@@ -286,6 +287,15 @@ class History:
         self.check_retained(round_number)  # It may have been pruned during the search.
         return replicas
 
+    async def is_record_absent(self, round_number: int) -> bool:
+        """Return whether every assigned replica answers, and lacks the record. The repair would give them any copy."""
+        request = ConfirmRound(self.get_branch(round_number), needs_model=False)
+        replicas = self._placement.select_replicas(round_number, lambda _: True)
+        answers = await collect_responses(
+            replicas, lambda item: self.call(item, request, bool), len(replicas)
+        )
+        return len(answers) == len(replicas) and not any(has_record for has_record, _ in answers.values())
+
     def is_verified(self, round_number: int, verified_since: float) -> bool:
         """Return whether a verification that began at or after verified_since has found the round intact."""
         start_time = self._store.verification_times.get(round_number)
@@ -421,8 +431,12 @@ class History:
     async def _serve_confirmation(self, sender: int, request: ConfirmRound, payload: Buffer) -> Reply:
         self.check_branch(request.branch)
         self._store.check_responsive()
-        await self._store.retry_unreadable_files(request.branch.round)
-        return await self.verify_round(request.branch.round) is not None, b""
+        await self._store.retry_unreadable_files(round_number := request.branch.round)
+        if (
+            not request.needs_model
+        ):  # verify_round would also mark a model as verified that this peer still keeps.
+            return await self._store.read_commit(round_number, use_cache=False) is not None, b""
+        return await self.verify_round(round_number) is not None, b""
 
     async def _serve_verification(self, sender: int, request: VerifyRound, payload: Buffer) -> Reply:
         needs_model = not self.is_pruned(request.round) or bool(self._store.list_models(request.round))

@@ -19,6 +19,8 @@ class Loss:
     """No reachable peer has an intact copy of these rounds."""
     unplaced_rounds: Collection[int] = ()
     """Fewer than MIN_COPY_COUNT remaining members can store these rounds."""
+    absent_rounds: Collection[int] = ()
+    """The unavailable_rounds of which every member has stated that it has no copy."""
     unverified_owners: Collection[int] = ()
     """Leaving peers that do not answer, and may have the last copy of an acknowledged update."""
     unreadable_keys: Collection[UpdateKey] = ()
@@ -28,10 +30,12 @@ class Loss:
 def explain_refusal(ledger: Ledger, change: Change, loss: Loss) -> str | None:
     """Return None if change accepts loss, and else what would be lost and the options that accept it.
 
-    An accepted round that has no copy blocks no later change, so change may name only rounds of loss.
+    A round that an earlier change has accepted may have regained its copies, so it is exempt only as one of
+    loss.absent_rounds. Because of that exemption, change may name only rounds of loss.
     """
     earlier_ranges = list_abandoned_ranges(ledger.changes)
-    unavailable = [number for number in loss.unavailable_rounds if not contains_round(earlier_ranges, number)]
+    exempt_rounds = {number for number in loss.absent_rounds if contains_round(earlier_ranges, number)}
+    unavailable = [number for number in loss.unavailable_rounds if number not in exempt_rounds]
     rounds = [*unavailable, *loss.unplaced_rounds]
     owners = {*loss.unverified_owners, *(peer_id for peer_id, _ in loss.unreadable_keys)}
     options = [f"--accept-round-loss {format_ranges(build_ranges(rounds))}"] if rounds else []

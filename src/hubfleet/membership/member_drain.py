@@ -11,6 +11,7 @@ import enum
 import math
 from collections.abc import Collection
 from contextlib import suppress
+from dataclasses import replace
 
 import msgspec
 
@@ -137,7 +138,8 @@ class MemberDrain:
                 return f"{DRAIN_STEP} of erasure-code symbols: {round_count} rounds left"
             self._has_symbol_margin = True
         report = await self._rounds.advance(roster)
-        if (loss := Loss(report.unavailable_rounds, report.unplaced_rounds)) != self._round_loss:
+        loss = Loss(report.unavailable_rounds, report.unplaced_rounds, report.absent_rounds)
+        if loss != self._round_loss:
             self._round_loss, self._finish_time = loss, -math.inf  # The absent peers may have returned.
         if report.pending_count:
             return f"{DRAIN_STEP} of saved rounds: {report.pending_count} left"
@@ -215,7 +217,7 @@ class MemberDrain:
         }
         for state in states.values():  # A key is not lost if another replica can read it.
             unreadable_keys -= set(state.held_keys).difference(state.unreadable_keys)
-        loss = Loss(rounds.unavailable_rounds, rounds.unplaced_rounds, absent, unreadable_keys)
+        loss = replace(rounds, unverified_owners=absent, unreadable_keys=unreadable_keys)
         if refusal := explain_refusal(ledger, self._change, loss):
             self._finish_time, self._states = -math.inf, {}
             raise ChangeRefusedError(refusal)

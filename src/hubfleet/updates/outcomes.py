@@ -142,7 +142,10 @@ class UpdateOutcomes:
             try:
                 index = await self._history.query_record_replica(round_number, request, KeyIndex)
             except UnavailableError:
-                if contains_round(list_abandoned_ranges(self._context.ledger.changes), round_number):
+                is_accepted = contains_round(
+                    list_abandoned_ranges(self._context.ledger.changes), round_number
+                )
+                if is_accepted and await self._history.is_record_absent(round_number):
                     return None
                 raise
         self._cache.put(request, index)
