@@ -9,6 +9,7 @@ from functools import lru_cache
 from itertools import pairwise
 
 from hubfleet.aggregation.manifest import Manifest
+from hubfleet.archive.symbol_file import SymbolFile
 from hubfleet.codec.chunks import ChunkCodec
 from hubfleet.model.arithmetic import (
     add_values,  # Bound here, so that no arithmetic fault reaches the checkers.
@@ -85,6 +86,22 @@ def count_symbols(files: FileSystem) -> dict[int, int]:
     return dict(sorted((int(match[1]), int(match[2])) for match in matches if files.read_durable(match[0])))
 
 
+def count_record_symbols(files: FileSystem) -> dict[int, int]:
+    """Return the number of durable symbols of each record, in the file of its round or in a segment."""
+    counts = count_symbols(files)
+    for path in list_segment_paths(files):
+        with suppress(OSError, ValueError):
+            for file in decode_with_checksum(files.read_durable(path) or b"", list[SymbolFile]):
+                count = len(file.symbols) // -(-file.payload_sizes[0] // 1024)
+                counts[file.round] = max(count, counts.get(file.round, 0))
+    return counts
+
+
+def list_segment_paths(files: FileSystem) -> list[str]:
+    names = files.list_directory("symbols") if files.find_inode("symbols") else ()
+    return [f"symbols/{name}" for name in sorted(names) if name.endswith(".records")]
+
+
 def has_model_sized_content(path: str) -> bool:
     """Return whether path is a model or a vector, whose true size FleetConfig.byte_scale gives."""
     return path.startswith(VECTOR_PREFIXES) or any(
@@ -98,9 +115,9 @@ def list_state_inodes(files: FileSystem) -> list[Inode]:
 
 
 def count_ledger_bytes(files: FileSystem, pruned_round_count: int) -> int:
-    """Return the size of the records that a prune has kept, and of the log of changes while it is replaced."""
+    """Return the size of the records that a prune has kept, and of their symbols and the change log while replaced."""
     paths = [path for number in range(pruned_round_count) for path in get_record_paths(number)]
-    inodes = map(files.find_inode, [*paths, CHANGES_PATH, CHANGES_PATH])
+    inodes = map(files.find_inode, [*paths, *2 * [CHANGES_PATH, *list_segment_paths(files)]])
     return sum(len(inode.data) for inode in inodes if inode)
 
 

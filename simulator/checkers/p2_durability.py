@@ -86,16 +86,19 @@ class DurabilityChecker(Checker):
         return conditions or self._list_symbol_conditions()
 
     def _list_symbol_conditions(self) -> list[str]:
-        """The quorum with the fewest symbols decodes each retained round, and a pruned round has none."""
+        """The quorum with the fewest symbols decodes each retained round, or else its record if that stays."""
         fleet, conditions = self.fleet, []
         host_counts = [store.count_symbols(host.disk.files) for host in fleet.hosts]
+        record_counts = [store.count_record_symbols(host.disk.files) for host in fleet.hosts]
         for number in range(self.history.latest_round + 1 - RECENT_ROUND_COUNT):
             counts = sorted(item.get(number, 0) for item in host_counts)
             if fleet.membership.is_pruned(number) or self._is_expired(number):
                 if any(counts):
-                    conditions.append(f"P2: the pruned round {number} still has symbols")
-            elif (
-                len(counts) >= MIN_SYMBOL_FLEET_SIZE
+                    conditions.append(f"P2: the pruned round {number} still has symbols of its model")
+                counts = sorted(item.get(number, 0) for item in record_counts)
+            if (
+                (not fleet.membership.is_pruned(number) or self._is_record_kept(number))
+                and len(counts) >= MIN_SYMBOL_FLEET_SIZE
                 and sum(counts[: fleet.quorum_size]) < REQUIRED_SYMBOL_COUNT
             ):
                 conditions.append(
@@ -120,6 +123,8 @@ class DurabilityChecker(Checker):
         membership = self.fleet.membership
         versions = membership.list_possible_versions() if host.has_lacked_space else membership.versions
         released_count = max(version.pruned_round_count for version in versions)
+        if store.is_symbol_path(path):
+            self._check_record_symbols(host, path)
         is_round_file = store.is_symbol_path(path) or store.parse_model_path(path)
         if (
             is_round_file
@@ -147,6 +152,17 @@ class DurabilityChecker(Checker):
             self._check_copy_count(round_number, f"{host} removes {path}")
             if self._must_encode(host, round_number) and not self._has_symbols(host, round_number):
                 self.report_violation(f"{host} removes {path} without symbols of that round (rule S9)")
+
+    def _check_record_symbols(self, host: Host, path: str) -> None:
+        """The symbols of a record outlast those of its model."""
+        number = store.parse_round(path)
+        if (
+            host.is_running
+            and not (host.damage_count or host.rollback_count or host.has_had_hardware_fault)
+            and host.ledger.roster.oldest_record_round <= number
+            and number not in store.count_record_symbols(host.disk.files)
+        ):
+            self.report_violation(f"{host} removes {path}, and has no symbols of that record (rule S9)")
 
     def _check_voter_state(self, host: Host, path: str) -> None:
         """Rule S3: no removal breaks the chain of the round that host holds, or of a model that it may vote for."""

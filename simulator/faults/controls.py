@@ -52,7 +52,7 @@ class ControlFaults:
         keep_rounds = rng.choice((msgspec.UNSET, 1, 3, 6))
         keep_every = rng.choice((msgspec.UNSET, 3, 4)) if keep_rounds else msgspec.UNSET
         history = fleet.history
-        if not history.destroyed_rounds and history.models.keys() >= set(range(history.latest_round + 1)):
+        if history.models.keys() >= set(range(history.latest_round + 1)):
             settings = msgspec.structs.replace(fleet.settings, keep_rounds=keep_rounds, keep_every=keep_every)
             yield from self._submit(settings=settings)
 

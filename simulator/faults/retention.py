@@ -96,19 +96,14 @@ class RetentionFaults:
         hosts = self._operator.list_current_hosts()
         if any(host.disk.max_bytes is not None and host.get_status().is_disk_full for host in hosts):
             self.released_count = max(self.released_count, self._get_prune_limit() - self._rng.randint(0, 1))
-        is_restoring = bool(
-            fleet.history.destroyed_rounds
-        )  # A prune keeps some records, but not their symbols.
         if any(number < self.released_count for number in fleet.membership.versions[-1].pins.values()):
             if hosts:  # The prune would be refused.
                 via = self._rng.choice(hosts)
                 self._operator.submit(
                     via, self._operator.sign_change(via, pins={ALL_SITES: None}), outlasts_heal=True
                 )
-        elif (
-            self.released_count > pruned_count
-            and not is_restoring
-            and (hosts := [host for host in hosts if host.ledger.round >= self.released_count])
+        elif self.released_count > pruned_count and (
+            hosts := [host for host in hosts if host.ledger.round >= self.released_count]
         ):
             via = self._rng.choice(hosts)
             signed = self._operator.sign_change(via, pruned_round_count=self.released_count)

@@ -8,7 +8,7 @@ from contextlib import contextmanager
 
 import pytest
 
-from hubfleet.archive import symbol_store
+from hubfleet.archive import symbol_file, symbol_store
 from hubfleet.archive.symbol_keeper import SymbolKeeper
 from hubfleet.archive.symbol_transfer import SymbolTransfer
 from hubfleet.errors import PrunedError, UnavailableError
@@ -236,13 +236,13 @@ def test_scrub_finds_damaged_symbols():
 
 
 def test_wrong_symbols_with_a_valid_checksum_are_left_out(monkeypatch):
-    encode_symbols = symbol_store.encode_symbols
+    encode_symbols = symbol_file.encode_symbols
 
     def encode_wrongly_on_two_peers(payloads, seed, symbol_count):
         symbols = encode_symbols(payloads, seed, symbol_count)
         return bytes(symbols)[::-1] if int.from_bytes(seed[-2:]) < 2 else symbols
 
-    monkeypatch.setattr(symbol_store, "encode_symbols", encode_wrongly_on_two_peers)
+    monkeypatch.setattr(symbol_file, "encode_symbols", encode_wrongly_on_two_peers)
     with run_fleet(12) as simulation:
         assert_round_survives_a_minority(simulation)
 
@@ -267,8 +267,9 @@ def test_prune_deletes_the_symbols_of_its_rounds_only():
 
         simulation.run_until(lambda: not any(map(count_symbols, simulation.hosts)), 120, "the deletion")
         assert all(count_symbols(host, 2) for host in simulation.hosts)
+        assert not restore_round(simulation, absent)  # Its record is inside the staleness window.
         with pytest.raises(PrunedError):
-            restore_round(simulation, absent)
+            simulation.call_peer(absent, lambda peer: peer.get_model(1))
 
 
 @pytest.mark.parametrize("fault", ["low disk", "failing fsync"])

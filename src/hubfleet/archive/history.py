@@ -115,7 +115,10 @@ class History:
             return round_number < self._context.roster.pruned_round_count
         return self._context.ledger.is_pruned(round_number)
 
-    def check_retained(self, round_number: int) -> None:
+    def check_retained(self, round_number: int, needs_model: bool = True) -> None:
+        """Raise PrunedError if the record of round_number is released, or with needs_model, its model."""
+        if not needs_model and round_number >= self._context.roster.oldest_record_round:
+            return
         self._check_listed(round_number)
         if self.is_pruned(round_number):
             raise PrunedError(f"the model of round {round_number} was pruned by the setting --keep-rounds")
@@ -126,10 +129,6 @@ class History:
                 f"round {round_number} was pruned by an operator; "
                 f"the oldest round is {self._context.roster.pruned_round_count}"
             )
-
-    def _check_record_retained(self, round_number: int) -> None:
-        if round_number < self._context.roster.oldest_record_round:
-            self.check_retained(round_number)
 
     async def call(
         self, peer_id: int, request: Message, response_type: type[ResponseT], extra_timeout: float = 0.0
@@ -155,7 +154,7 @@ class History:
 
     async def fetch_record(self, round_number: int, hints: Sequence[int] = ()) -> Commit:
         """Like fetch_commit, and also for a pruned round from roster.oldest_record_round on."""
-        self._check_record_retained(round_number)
+        self.check_retained(round_number, needs_model=False)
         if round_number == self._context.ledger.round:
             return self._context.ledger.commit
         commit = (
@@ -174,7 +173,7 @@ class History:
 
         if commits := await self._search_replicas(round_number, hints, ask_for_commit, 1):
             return commits[0]
-        self._check_record_retained(round_number)  # It may have been pruned during the search.
+        self.check_retained(round_number, needs_model=False)  # It may have been pruned during the search.
         raise UnavailableError(f"no holder of the record of round {round_number} can be reached")
 
     async def query_record_replica(
@@ -269,22 +268,22 @@ class History:
                 # Without jitter, the repairs on one link would pause and resume in lockstep.
                 await asyncio.sleep(REPAIR_BACKOFF_FACTOR * queue_seconds * context.rng.uniform(0, 2))
 
-    async def find_replicas(self, round_number: int) -> list[int]:
-        """Return peers that verify their copy of round_number now. Raises PrunedError."""
-        self.check_retained(round_number)
+    async def find_replicas(self, round_number: int, needs_model: bool = True) -> list[int]:
+        """Return peers that verify their copy of round_number now, or only its record. Raises PrunedError."""
+        self.check_retained(round_number, needs_model)
         # No other peer can answer for a replica whose reply is retransmitted on a congested link.
         extra_timeout = self._context.settings.request_timeout + self._store.estimate_hash_seconds()
 
         async def ask_to_verify(peer_id: int) -> int | None:
             is_verified, _ = await self.call(
-                peer_id, ConfirmRound(self.get_branch(round_number)), bool, extra_timeout
+                peer_id, ConfirmRound(self.get_branch(round_number), needs_model), bool, extra_timeout
             )
             return peer_id if is_verified else None
 
         replicas = await self._search_replicas(
             round_number, (), ask_to_verify, self._placement.copy_count, extra_timeout
         )
-        self.check_retained(round_number)  # It may have been pruned during the search.
+        self.check_retained(round_number, needs_model)  # It may have been pruned during the search.
         return replicas
 
     async def is_record_absent(self, round_number: int) -> bool:

@@ -8,13 +8,14 @@ import asyncio
 import logging
 import math
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 
 from hubfleet.archive.space import ArchiveSpace
 from hubfleet.context import PeerContext
 from hubfleet.dissemination.disseminator import ModelDisseminator
 from hubfleet.ledger.change import Change, SignedChange
+from hubfleet.ledger.ledger import Ledger
 from hubfleet.overlay.links import Links
 from hubfleet.runtime.tasks import Signal, get_time, run_concurrently
 from hubfleet.store.round_store import RoundStore
@@ -31,6 +32,16 @@ class PruneOrder(Message, frozen=True):
 
     change: SignedChange
     flood_id: int
+
+
+def list_pruned_rounds(ledger: Ledger, rounds: Iterable[int]) -> list[int]:
+    """Apply ledger.is_pruned only where it can hold, since rounds may have the whole history."""
+    stop_round = max([ledger.roster.pruned_round_count, *(expiry.stop_round for expiry in ledger.expiries)])
+    return (
+        [number for number in rounds if number < stop_round and ledger.is_pruned(number)]
+        if stop_round
+        else []
+    )
 
 
 class Pruner:
@@ -156,8 +167,9 @@ class Pruner:
         context = self._context
         while True:
             await self._disseminator.held_changed.wait_until(lambda: context.ledger.expiries)
-            for round_number in list(filter(self._is_expired, self._store.archived_rounds)):
-                await self.remove_round(round_number, self._is_expired, keeps_record=True)
+            for round_number in list_pruned_rounds(context.ledger, self._store.list_model_rounds()):
+                if round_number in self._store.archived_rounds:
+                    await self.remove_round(round_number, self._is_expired, keeps_record=True)
             await self._disseminator.held_changed.wait(self._disseminator.server.retention_seconds)
 
     async def _free_working_space(self) -> None:

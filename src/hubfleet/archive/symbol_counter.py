@@ -12,7 +12,7 @@ from hubfleet.archive.drain import MAX_CONCURRENT_REQUESTS
 from hubfleet.archive.history import Branch, History
 from hubfleet.archive.symbol_keeper import SymbolKeeper
 from hubfleet.archive.symbol_quota import MIN_MEMBER_COUNT, compute_margins
-from hubfleet.archive.symbol_store import SymbolStore
+from hubfleet.archive.symbol_store import SymbolStore, get_segment
 from hubfleet.archive.symbol_transfer import SymbolCount
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import list_bits
@@ -30,6 +30,8 @@ class VerifySymbols(Message, frozen=True):
     """Answered with the number of symbols of branch.round that the receiver has just verified."""
 
     branch: Branch
+    needs_model: bool = True
+    """False counts the symbols of the record."""
 
 
 class PrepareSymbols(Message, frozen=True):
@@ -74,22 +76,26 @@ class SymbolCounter:
     async def _serve_verification(self, sender: int, request: VerifySymbols, payload: Buffer) -> Reply:
         self._history.check_branch(request.branch)
         self._store.check_responsive()
-        await self._symbols.verify(request.branch.round)
-        return self._symbols.get_count(request.branch.round), b""
+        await self._symbols.verify(round_number := request.branch.round)
+        if not request.needs_model:
+            await self._symbols.verify_segment(get_segment(round_number))
+        return self._symbols.get_count(round_number, request.needs_model), b""
 
     async def _serve_preparation(self, sender: int, request: PrepareSymbols, payload: Buffer) -> Reply:
         self._history.check_branch(request.branch)
         if request.next_member_count:
             self._keeper.prepare_removal(request.next_member_count)
         rounds = range(request.branch.round + 1 - request.round_count, request.branch.round + 1)
-        groups = itertools.groupby(map(self._symbols.get_count, rounds))
+        groups = itertools.groupby(map(self._keeper.get_count, rounds))
         is_refreshing = self._keeper.can_fetch() and any(map(self._keeper.is_pending, rounds))
         return SymbolCounts([(count, len(list(group))) for count, group in groups], is_refreshing), b""
 
-    async def count_symbols(self, round_number: int, peer_ids: Iterable[int]) -> dict[int, int]:
+    async def count_symbols(
+        self, round_number: int, peer_ids: Iterable[int], needs_model: bool
+    ) -> dict[int, int]:
         """Return the verified symbol count of each of peer_ids that answers. Raises PrunedError."""
-        self._history.check_retained(round_number)
-        request = VerifySymbols(self._history.get_branch(round_number))
+        self._history.check_retained(round_number, needs_model)
+        request = VerifySymbols(self._history.get_branch(round_number), needs_model)
 
         async def fetch_count(peer_id: int) -> int:
             return (await self._history.call(peer_id, request, int))[0]
@@ -97,9 +103,13 @@ class SymbolCounter:
         return await collect_responses(peer_ids, fetch_count, MAX_CONCURRENT_REQUESTS)
 
     async def measure_margin(self, round_number: int) -> SymbolMargin:
-        """A member that is not live or does not answer counts as having no symbols. Raises PrunedError."""
+        """Measure the record alone if the model is pruned. Raises PrunedError if the record is too.
+
+        A member that is not live or does not answer counts as having no symbols.
+        """
         ledger = self._context.ledger
-        counts = await self.count_symbols(round_number, list_bits(ledger.expected_peers | ledger.promised))
+        peer_ids = list_bits(ledger.expected_peers | ledger.promised)
+        counts = await self.count_symbols(round_number, peer_ids, not ledger.is_pruned(round_number))
         column = np.array([[counts.get(peer_id, 0)] for peer_id in ledger.roster.by_id], np.uint16)
         margin = int(compute_margins(column)[0]) if len(column) >= MIN_MEMBER_COUNT else None
         return SymbolMargin(int(column.sum()), margin)
@@ -107,7 +117,7 @@ class SymbolCounter:
     async def prepare_removal(self, next_roster: Roster, skipped: frozenset[int]) -> int:
         """Return the number of rounds whose margin next_roster lowers to below 0, while a refresh can raise it."""
         ledger, round_count = self._context.ledger, 0
-        rounds = range(ledger.roster.pruned_round_count, ledger.round + 1 - RECENT_ROUND_COUNT)
+        rounds = range(ledger.roster.oldest_record_round, ledger.round + 1 - RECENT_ROUND_COUNT)
         peer_ids = [item for item in list_bits(ledger.expected_peers) if item not in skipped]
         if len(next_roster.members) >= MIN_MEMBER_COUNT:
             for start in range(0, len(rounds), PAGE_ROUND_COUNT):

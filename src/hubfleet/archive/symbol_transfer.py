@@ -9,7 +9,8 @@ from hubfleet.archive.erasure_code import REQUIRED_SYMBOL_COUNT
 from hubfleet.archive.history import Branch, History
 from hubfleet.archive.placement import ReplicaPlacement
 from hubfleet.archive.queue import PAUSE_FACTOR
-from hubfleet.archive.symbol_store import SymbolStore, encode_file
+from hubfleet.archive.symbol_file import encode_file
+from hubfleet.archive.symbol_store import SymbolStore
 from hubfleet.context import PeerContext
 from hubfleet.dissemination.disseminator import ModelDisseminator
 from hubfleet.dissemination.download import MAX_CHUNK_SECONDS
@@ -29,9 +30,10 @@ SymbolCount: TypeAlias = Annotated[int, msgspec.Meta(ge=0, le=REQUIRED_SYMBOL_CO
 
 
 class FindEncoder(Message, frozen=True):
-    """Answered with the receiver's id if it has the record and the model of branch.round."""
+    """Answered with the receiver's id if it has the record of branch.round, and with needs_model, its model."""
 
     branch: Branch
+    needs_model: bool = True
 
 
 class RestoreRound(Message, frozen=True):
@@ -50,6 +52,8 @@ class ReadSymbols(Message, frozen=True):
     """0 selects the receiver's own file. Otherwise it encodes this many symbols of the sender."""
     offset: Annotated[int, msgspec.Meta(ge=0, le=2**48)]
     size: Annotated[int, msgspec.Meta(ge=1, le=MAX_CHUNK_BYTES)]
+    needs_model: bool = True
+    """False selects the symbols of the record alone."""
 
 
 class SymbolTransfer:
@@ -75,45 +79,52 @@ class SymbolTransfer:
 
     def discard_encoded_files(self) -> None:
         """The files that other peers read are cached, so that each is encoded once and not for each range."""
-        self._files = LruCache[tuple[Branch, int, int], Buffer](
+        self._files = LruCache[tuple[Branch, int, int, bool], Buffer](
             self._context.ledger.record.body.model.size, len
         )
 
-    async def find_commit(self, round_number: int) -> Commit | None:
-        """Return the commit if this peer has it with its model."""
-        commit = (
-            await self._store.read_commit(round_number) if self._store.list_models(round_number) else None
-        )
-        is_usable = commit and self._store.has_round(commit) and not self._history.is_undecided(commit)
-        return commit if is_usable else None
+    async def find_commit(self, round_number: int, needs_model: bool) -> Commit | None:
+        """Return the commit if this disk has it, and with needs_model, its model. A cached record is no copy."""
+        store = self._store
+        if not store.has_record(round_number) or (needs_model and not store.list_models(round_number)):
+            return None
+        commit = await store.read_commit(round_number)
+        is_usable = commit and (not needs_model or store.has_round(commit))
+        return commit if commit and is_usable and not self._history.is_undecided(commit) else None
 
-    async def encode_copy(self, commit: Commit, owner: int, symbol_count: int) -> Buffer:
+    async def encode_copy(self, commit: Commit, owner: int, symbol_count: int, needs_model: bool) -> Buffer:
         """Return a symbol file from this peer's copy of commit. Raises OSError."""
+        if not needs_model:
+            return await self._context.disk.run(lambda: encode_file(commit, b"", owner, symbol_count))
         async with self._encoding_lock:
             if (model := await self._store.read_model(commit.round, commit.record.body.model)) is None:
                 raise RefusedError(f"the model of round {commit.round} cannot be read")
             return await self._context.disk.run(lambda: encode_file(commit, model, owner, symbol_count))
 
-    async def _get_served_commit(self, branch: Branch) -> Commit:
+    async def _get_served_commit(self, branch: Branch, needs_model: bool) -> Commit:
         self._history.check_branch(branch)
         self._store.check_responsive()
-        if (commit := await self.find_commit(branch.round)) is None:
+        if (commit := await self.find_commit(branch.round, needs_model)) is None:
             raise RefusedError(f"round {branch.round} is not here")
         return commit
 
     async def _serve_search(self, sender: int, request: FindEncoder, payload: Buffer) -> Reply:
-        await self._get_served_commit(request.branch)
+        await self._get_served_commit(request.branch, request.needs_model)
         return self._context.peer_id, b""
 
     async def _serve_range(self, sender: int, request: ReadSymbols, payload: Buffer) -> Reply:
-        if not request.symbol_count:
-            return True, await self._symbols.read_range(request.branch.round, request.offset, request.size)
-        if (content := self._files.get(key := (request.branch, sender, request.symbol_count))) is None:
-            commit = await self._get_served_commit(request.branch)
-            self._files.put(key, content := await self.encode_copy(commit, sender, request.symbol_count))
+        branch, count, needs_model = request.branch, request.symbol_count, request.needs_model
+        if not count and needs_model:
+            return True, await self._symbols.read_range(branch.round, request.offset, request.size)
+        if (content := self._files.get(key := (branch, sender, count, needs_model))) is None:
+            if count:
+                commit = await self._get_served_commit(branch, needs_model)
+                self._files.put(key, content := await self.encode_copy(commit, sender, count, needs_model))
+            else:
+                content = await self._symbols.read_record_symbols(branch.round)
         return True, content[request.offset : request.offset + request.size]
 
-    async def find_encoder(self, round_number: int) -> int:
+    async def find_encoder(self, round_number: int, needs_model: bool) -> int:
         """Return a peer with round_number, if possible a random replica with a fast link.
 
         If there is none, have a replica restore the round for a later call. Raises OSError or UnavailableError.
@@ -123,14 +134,17 @@ class SymbolTransfer:
         replicas = self._placement.select_replicas(round_number, lambda item: has_bit(live_peers, item))
         context.rng.shuffle(replicas)
         replicas.sort(key=lambda item: (not context.is_in_site(item), context.roster.is_slow_source(item)))
+        request = FindEncoder(branch, needs_model)
         try:
-            return await self._history.query_record_replica(round_number, FindEncoder(branch), int, replicas)
+            return await self._history.query_record_replica(round_number, request, int, replicas)
         except UnavailableError:
             if replicas:
                 await self._history.call(context.rng.choice(replicas), RestoreRound(branch), bool)
             raise
 
-    async def fetch_file(self, source: int, round_number: int, symbol_count: int = 0) -> bytes:
+    async def fetch_file(
+        self, source: int, round_number: int, needs_model: bool, symbol_count: int = 0
+    ) -> bytes:
         """Return a file that the caller must verify. Raises OSError.
 
         With symbol_count it is a refresh, which every peer of this site may run at once, and which is paced.
@@ -139,7 +153,8 @@ class SymbolTransfer:
         size, branch = context.ledger.record.body.model.chunk_size, history.get_branch(round_number)
         while not parts or len(parts[-1]) == size:
             await self._disseminator.wait_for_download()
-            request, start_time = ReadSymbols(branch, symbol_count, len(parts) * size, size), get_time()
+            request = ReadSymbols(branch, symbol_count, len(parts) * size, size, needs_model)
+            start_time = get_time()
             parts.append((await history.call(source, request, bool, MAX_CHUNK_SECONDS))[1])
             if symbol_count:
                 link_seconds = len(context.site_peer_ids) * len(parts[-1]) / history.get_link_rate(source)

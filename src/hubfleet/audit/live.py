@@ -72,6 +72,13 @@ def fetch_model(client: Client, view: RoundView) -> tuple[bytes | None, list[Vio
         return None, list(_report_fetch_error(f"the model of round {view.round}", error))
 
 
+def _check_record_holders(client: AdminClient, round_number: int) -> list[Violation]:
+    try:
+        return list(check_holders(round_number, client.get_record_holders(round_number)))
+    except HubfleetError as error:
+        return list(_report_fetch_error(f"the record of round {round_number}", error))
+
+
 def _report_fetch_error(subject: str, error: HubfleetError) -> Iterator[Violation]:
     if isinstance(error, ApiConnectionError) or error.http_status == HTTPStatus.UNAUTHORIZED:
         raise error
@@ -224,8 +231,11 @@ def _check_history(
             if round_number in claimed_rounds:
                 source_claims.append(RoundClaim(source.peer, view.round, view.model_hash, view.record_hash))
             if model_count is None or round_number > source.round - model_count:
-                model, model_violations = fetch_model(client, view)
-                report.model_count += model is not None
-                violations += model_violations
+                if not ledger.is_pruned(round_number):
+                    model, model_violations = fetch_model(client, view)
+                    report.model_count += model is not None
+                    violations += model_violations
+                elif round_number:  # Round 0 is provisioned on every peer.
+                    violations += _check_record_holders(client, round_number)
         report.add_violations(violations)
     return source_claims

@@ -9,9 +9,10 @@ from hubfleet.ledger.round_ranges import build_ranges
 
 
 def audit_symbols(report: AuditReport, client: AdminClient) -> None:
+    """Includes the records of expired rounds, and those that a prune has kept."""
     margins: dict[int, int] = {}
-    for round_number in range(report.first_round, report.last_round + 1):
-        with suppress(PrunedError):
+    with suppress(PrunedError):  # A prune deletes the oldest records.
+        for round_number in range(report.last_round, -1, -1):
             if (margin := client.get_symbol_margin(round_number).margin) is None:
                 return
             margins[round_number] = margin

@@ -10,10 +10,18 @@ import typer
 from hubfleet.api.admin_client import AdminClient
 from hubfleet.archive.placement import MIN_COPY_COUNT
 from hubfleet.cli.common import JsonOption, PeerDirectoryOption, print_diagnostic, print_json
-from hubfleet.errors import ApiConnectionError, ConfigurationError, UnavailableError
+from hubfleet.errors import ApiConnectionError, ConfigurationError, PrunedError, UnavailableError
 from hubfleet.ledger.round_ranges import build_ranges, format_ranges, parse_ranges
 
 POLL_SECONDS = 1.0
+
+
+def _get_holders(client: AdminClient, round_number: int) -> list[str]:
+    """Return the holders of what the fleet retains of round_number. Raises PrunedError if that is nothing."""
+    try:
+        return client.get_holders(round_number)
+    except PrunedError:
+        return client.get_record_holders(round_number)
 
 
 def restore_rounds(
@@ -22,17 +30,23 @@ def restore_rounds(
     timeout: Annotated[float, typer.Option(min=0, help="Seconds to wait without progress.")] = 600.0,
     as_json: JsonOption = False,
 ) -> None:
-    """Decode and verify each round that has no holder, and wait until 3 peers hold it again."""
+    """Decode and verify each round that has no holder, and wait until 3 peers hold it again.
+
+    Of a round whose model has expired, the record is restored. Rounds that a prune has deleted are skipped.
+    """
     try:
         ranges = parse_ranges(rounds)
     except ValueError as error:
         raise ConfigurationError(f"ROUND: {error}") from None
     client = AdminClient.from_peer_directory(peer_directory, math.inf)
-    client.get_holders(max(last for _, last in ranges))  # Refuses a future round before any work.
-    restored_rounds, failed_rounds = {}, []
+    # Refuses a future round before any work, and also ranges that a prune has deleted entirely.
+    client.get_record_holders(max(last for _, last in ranges))
+    restored_rounds, failed_rounds, pruned_rounds = {}, [], []
     for number in itertools.chain.from_iterable(range(first, last + 1) for first, last in ranges):
         try:
             restored_rounds[number] = client.restore_round(number)
+        except PrunedError:
+            pruned_rounds.append(number)
         except ApiConnectionError:
             raise
         except UnavailableError as error:
@@ -40,8 +54,14 @@ def restore_rounds(
             failed_rounds.append(number)
     deadline = time.monotonic() + timeout
     for number, is_restored in restored_rounds.items():
-        while len(holders := client.get_holders(number)) < MIN_COPY_COUNT and time.monotonic() < deadline:
-            time.sleep(POLL_SECONDS)
+        try:
+            while (
+                len(holders := _get_holders(client, number)) < MIN_COPY_COUNT and time.monotonic() < deadline
+            ):
+                time.sleep(POLL_SECONDS)
+        except PrunedError:
+            pruned_rounds.append(number)
+            continue
         if len(holders) < MIN_COPY_COUNT:
             failed_rounds.append(number)
         elif time.monotonic() < deadline:
@@ -52,6 +72,8 @@ def restore_rounds(
             print(
                 f"Round {number} {'is restored' if is_restored else 'was not lost'}. Holders: {len(holders)}."
             )
+    if pruned_rounds:
+        print_diagnostic(f"Skipped the pruned rounds {format_ranges(build_ranges(pruned_rounds))}.")
     if failed_rounds:
         raise UnavailableError(
             f"these rounds have fewer than {MIN_COPY_COUNT} holders: {format_ranges(build_ranges(failed_rounds))}. "

@@ -5,7 +5,7 @@ import re
 from functools import partial
 
 from hubfleet.aggregation.vector_store import UPDATE_DIRECTORY
-from hubfleet.archive.symbol_store import SYMBOL_DIRECTORY
+from hubfleet.archive.symbol_file import SYMBOL_DIRECTORY
 from hubfleet.components import PeerComponents
 from hubfleet.storage.disk import Disk
 from hubfleet.storage.durable import TEMPORARY_SUFFIX
@@ -15,7 +15,7 @@ from hubfleet.store.round_store import RoundStore
 _ROUND_PATTERNS = {
     RECENT_DIRECTORY: re.compile(r"(\d+)[.-]"),
     ARCHIVE_DIRECTORY: re.compile(r"(\d+)[.-]"),
-    SYMBOL_DIRECTORY: re.compile(r"(\d+)-"),
+    SYMBOL_DIRECTORY: re.compile(r"(\d+)-"),  # A segment stays, and its readers skip the abandoned rounds.
     UPDATE_DIRECTORY: re.compile(r"\d+-(\d+)-"),  # Captures the update's base_round.
 }
 

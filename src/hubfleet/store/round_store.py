@@ -180,6 +180,10 @@ class RoundStore:
         """Damaged ones count too."""
         return bool(self._models.get(round_number) or self._unusable_models.get(round_number))
 
+    def list_model_rounds(self) -> list[int]:
+        """Return the rounds that has_model_files may hold for. Its cost does not grow with the bare records."""
+        return list(self._models | self._unusable_models)
+
     def is_archived(self, round_number: int) -> bool:
         """Return whether the round has files in archive/, and none in rounds/."""
         return round_number in self.archived_rounds and round_number not in self.recent_rounds
@@ -615,7 +619,8 @@ class RoundStore:
                 self._unusable_models[commit.round] = {sha256: None}
             self.recent_rounds.pop(commit.round, None)
             self.archived_rounds[commit.round] = None
-            self._models[commit.round] = [sha256] if self.has_model(commit.round, sha256) else []
+            if sha256 in self._models.pop(commit.round, ()):
+                self._models[commit.round] = [sha256]
 
         await self._write(self._model_lock, move_files, update_index)
         self._context.write_failures.record_success(ARCHIVE_DIRECTORY)

@@ -83,6 +83,7 @@ class Routes:
             web.get("/v1/rounds/{round}", self.get_round),
             web.get("/v1/rounds/{round}/model", self.get_model, allow_head=False),
             web.get("/v1/rounds/{round}/holders", self.get_holders),
+            web.get("/v1/rounds/{round}/record-holders", self.get_record_holders),
             web.get("/v1/rounds/{round}/symbols", self.get_symbols),
             web.post("/v1/rounds/{round}/restore", self.restore_round),
             web.post("/v1/updates", self.submit_update),
@@ -113,6 +114,13 @@ class Routes:
     async def get_holders(self, request: web.Request) -> web.Response:
         async with self._verification_slots.acquire(request):
             return create_json_response(HolderList(await self._peer.get_holders(_parse_round(request))))
+
+    async def get_record_holders(self, request: web.Request) -> web.Response:
+        async with self._verification_slots.acquire(request):
+            await self._peer.check_committed(round_number := _parse_round(request))
+            components = self._peer.components
+            replicas = await components.history.find_replicas(round_number, needs_model=False)
+            return create_json_response(HolderList(components.context.roster.list_names(replicas)))
 
     async def get_symbols(self, request: web.Request) -> web.Response:
         async with self._verification_slots.acquire(request):
