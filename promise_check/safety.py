@@ -113,6 +113,8 @@ def check_ledger(history: History) -> Iterator[str]:
             yield f"round {number} has a clip_factor or capped_sample_count out of range: {update}"
         if not math.isclose(update["weight"], compute_update_weight(number, update), rel_tol=1e-9):
             yield f"round {number} gives {key} the weight {update['weight']}"
+        if update.get("unchanged_round_count", 0) not in _list_unchanged_round_counts(history, update):
+            yield f"round {number} has the wrong unchanged_round_count: {update}"
     for number, record in history.rounds.items():
         for rejection in record["rejected"]:
             if rejection["update_id"] not in history.outlier_ids and rejection["reason"].startswith(
@@ -233,6 +235,17 @@ def _may_have_forgotten_keys(history: History, answer: dict) -> bool:
     ]
     commit_time = history.get_commit_time(answer["base_round"] + REFUSED_LATER_KEY_COUNT)
     return commit_time < min([answer["time"], *voter_times]) + 1
+
+
+def _list_unchanged_round_counts(history: History, update: dict) -> range:
+    """Return the valid values. A pruned round may have been unchanged, and an old release counts none."""
+    rounds, known_count, unknown_count = history.rounds, 0, 0
+    for number in range(update["base_round"] + 1, update["round"]):
+        if number not in rounds or number - 1 not in rounds:
+            unknown_count += 1
+        elif not rounds[number]["updates"]:
+            known_count += rounds[number]["model_hash"] == rounds[number - 1]["model_hash"]
+    return range(0 if history.events["upgrade"] else known_count, known_count + unknown_count + 1)
 
 
 def check_answers(history: History) -> Iterator[str]:

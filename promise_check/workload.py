@@ -61,15 +61,20 @@ def hash_weights(weights: Weights) -> str:
     return hashlib.sha256(b"".join(weights[name].tobytes() for name in sorted(weights))).hexdigest()
 
 
-def compute_weight(sample_count: int, base_round: int, round_number: int) -> float:
+def compute_weight(
+    sample_count: int, base_round: int, round_number: int, unchanged_round_count: int
+) -> float:
     """Return the weight of an update that is neither capped nor clipped."""
-    staleness = max(0, round_number - 1 - base_round)
+    staleness = max(0, round_number - 1 - base_round - unchanged_round_count)
     return sample_count / math.sqrt(1 + staleness)
 
 
 def compute_update_weight(round_number: int, update: dict) -> float:
     """The check `limits` verifies the `clip_factor` and the `capped_sample_count` of `update`."""
-    weight = compute_weight(update["capped_sample_count"], update["base_round"], round_number)
+    unchanged_count = update.get("unchanged_round_count", 0)
+    weight = compute_weight(
+        update["capped_sample_count"], update["base_round"], round_number, unchanged_count
+    )
     return update["clip_factor"] * weight
 
 

@@ -66,7 +66,7 @@ class Fleet:
         self.hosts = self.all_hosts[: config.peer_count]
         """The hosts of the latest roster."""
         self.hosts_by_name = {host.name: host for host in self.all_hosts}
-        self.membership = Membership(RosterVersion(tuple(self.hosts), config.settings))
+        self.membership = Membership(RosterVersion(tuple(self.hosts), config.settings), self.history)
         self.connectivity = Connectivity(self.all_hosts, self.network, self.membership)
         self.network.on_change = self._update_conditions
         for host in self.hosts:

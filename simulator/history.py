@@ -3,6 +3,7 @@
 import math
 from dataclasses import dataclass, field
 
+from hubfleet.ledger.record import Record
 from hubfleet.views import RoundView
 
 
@@ -46,6 +47,19 @@ class History:
     """The rounds of which a fault has left only symbols, until the operator has restored them."""
     submissions: dict[tuple[str, int], list[Submission]] = field(default_factory=dict)
     """By peer name and base round. The submissions of one key have distinct sample counts."""
+    adopted_hashes: dict[int, bytes] = field(default_factory=dict)
+    """The model hash of each round, from the instant at which the first peer adopts it."""
+    unchanged_rounds: set[int] = field(default_factory=set)
+    """Those of adopted_hashes that include no update, and have their parent's model."""
+
+    def add_record(self, record: Record) -> None:
+        if record.round not in self.adopted_hashes:
+            self.adopted_hashes[record.round] = record.model.sha256
+            if not record.batches and record.model.sha256 == self.adopted_hashes.get(record.round - 1):
+                self.unchanged_rounds.add(record.round)
+
+    def compute_staleness(self, base_round: int, round_number: int) -> int:
+        return sum(number not in self.unchanged_rounds for number in range(base_round + 1, round_number))
 
     def find_submission(self, peer: str, base_round: int, sample_count: int) -> Submission | None:
         candidates = self.submissions.get((peer, base_round), ())

@@ -1,11 +1,13 @@
 """The rosters of a run, derived from the operator's changes and not from the code under test."""
 
 import dataclasses
+import itertools
 from dataclasses import dataclass, field
 from functools import cached_property
 
 from hubfleet.ledger.change import Change
 from hubfleet.ledger.roster import ALL_SITES, Settings
+from simulator.history import History
 from simulator.host import Host
 
 
@@ -46,7 +48,8 @@ class RosterVersion:
 
 
 class Membership:
-    def __init__(self, first: RosterVersion) -> None:
+    def __init__(self, first: RosterVersion, history: History) -> None:
+        self._history = history
         self.versions = [first]
         """A version is listed from the instant at which the first peer adopts it."""
         self.pending: dict[bytes, RosterVersion] = {}
@@ -64,12 +67,20 @@ class Membership:
         stop_rounds = [version.first_round - 1 for version in self.versions[1:]] + [latest_round + 1]
         return any(
             version.first_round - 1 <= latest_round
-            and round_number + keep_rounds < min(stop_round, latest_round + 1)
+            and self._is_displaced(round_number, keep_rounds, min(stop_round, latest_round + 1))
             and not (version.settings.keep_every and round_number % version.settings.keep_every == 0)
             and round_number not in version.pins.values()
             for version, stop_round in zip(self.versions, stop_rounds, strict=True)
             if (keep_rounds := version.settings.keep_rounds)
         )
+
+    def _is_displaced(self, round_number: int, keep_rounds: int, stop_round: int) -> bool:
+        """Return whether keep_rounds later rounds precede stop_round. Only trained rounds displace a trained one."""
+        later_rounds, unchanged = range(round_number + 1, stop_round), self._history.unchanged_rounds
+        if round_number == 0 or round_number in unchanged:
+            return len(later_rounds) >= keep_rounds
+        trained_rounds = (number for number in later_rounds if number not in unchanged)
+        return len(list(itertools.islice(trained_rounds, keep_rounds))) == keep_rounds
 
     def list_possible_versions(self) -> list[RosterVersion]:
         """Return the latest version, and those that may replace it."""
@@ -80,9 +91,11 @@ class Membership:
 
     def get_last_round(self, base_round: int) -> int:
         """Return the round with which base_round leaves the staleness window."""
-        round_number = base_round + 1
-        while round_number < self.versions[-1].first_round:
-            if round_number - base_round > self.get_max_staleness(round_number + 1):
-                return round_number
+        change_rounds = {version.first_round - 1 for version in self.versions[1:]}
+        round_number, counted = base_round, 0
+        while round_number == base_round or round_number < self.versions[-1].first_round:
             round_number += 1
-        return max(round_number, base_round + 1 + self.versions[-1].settings.max_staleness)
+            counted += round_number not in change_rounds
+            if counted > self.get_max_staleness(round_number + 1):
+                return round_number
+        return round_number + 1 + self.versions[-1].settings.max_staleness - counted

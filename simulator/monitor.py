@@ -41,7 +41,13 @@ class Monitor:
         ]
         self._fleet = fleet
         fleet.start_callbacks.append(lambda host: host.loop.spawn_task(self._watch_rounds(host), "monitor"))
+        fleet.start_callbacks.append(self._watch_records)
         fleet.scheduler.call_later(0.0, self._sample_hosts)
+
+    def _watch_records(self, host: Host) -> None:
+        context, history = host.peer.components.context, self._fleet.history
+        history.add_record(context.ledger.record.body)
+        context.ledger_changed.subscribe(lambda: history.add_record(context.ledger.record.body))
 
     def observe_round_view(self, host: Host, view: RoundView) -> None:
         for checker in self.checkers:

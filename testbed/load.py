@@ -182,7 +182,9 @@ class ApiLoad:
                     coordinate = self._compute_coordinate(
                         indexes[update.peer], len(indexes), update.base_round
                     )
-                    weight = compute_weight(update.sample_count, update.base_round, view.round)
+                    weight = compute_weight(
+                        update.sample_count, update.base_round, view.round, update.unchanged_round_count
+                    )
                     expected[coordinate] += clip_factor * weight / total_sample_count
                     if self._dense_count:
                         delta = self._create_dense_delta(update.peer, update.base_round)

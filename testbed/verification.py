@@ -173,7 +173,7 @@ def _compute_coefficients(
     total_sample_count, coefficients = sum(update.sample_count for update in view.updates), []
     for update in view.updates:
         sample_count = compute_sample_count(seed, update.peer, update.base_round, profile)
-        weight = compute_weight(sample_count, update.base_round, view.round)
+        weight = compute_weight(sample_count, update.base_round, view.round, update.unchanged_round_count)
         if max_update_norm < math.inf:
             weight *= update.clip_factor
         if update.sample_count != sample_count or not math.isclose(update.weight, weight):

@@ -156,7 +156,7 @@ class ExactlyOnceChecker(Checker):
             return
         for update in view.updates:
             key = update.peer, update.base_round
-            staleness = view.round - 1 - update.base_round
+            staleness = self.history.compute_staleness(update.base_round, view.round)
             submission = self.history.find_submission(*key, update.sample_count)
             if submission is None or submission.update_id not in (None, update.update_id):
                 self.report_violation(f"round {view.round} includes {update}, which nobody submitted")
@@ -202,11 +202,8 @@ class ExactlyOnceChecker(Checker):
             if submission := self.history.find_submission(
                 update.peer, update.base_round, update.sample_count
             ):
-                weight = (
-                    update.clip_factor
-                    * update.capped_sample_count
-                    / math.sqrt(view.round - update.base_round)
-                )
+                staleness = self.history.compute_staleness(update.base_round, view.round)
+                weight = update.clip_factor * update.capped_sample_count / math.sqrt(1 + staleness)
                 term = weight * compute_coordinate_value(self.fleet.config, submission) / total_sample_count
                 mean[submission.coordinate] += term
                 magnitude[submission.coordinate] += abs(term)

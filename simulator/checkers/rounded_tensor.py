@@ -51,7 +51,8 @@ class RoundedTensorChecker(Checker):
             key = update.peer, update.base_round, update.sample_count
             if submission := self.history.find_submission(*key):
                 weight = update.clip_factor * update.capped_sample_count
-                factor = weight / math.sqrt(view.round - update.base_round) / total_sample_count
+                staleness = self.history.compute_staleness(update.base_round, view.round)
+                factor = weight / math.sqrt(1 + staleness) / total_sample_count
                 term = np.float64(factor) * create_dense_delta(self.fleet.config, submission)
                 change += term
                 magnitude += np.abs(term)

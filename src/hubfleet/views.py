@@ -92,7 +92,7 @@ class OverlayView(msgspec.Struct, frozen=True):
     hubs: list[HubFrequency]
 
 
-class IncludedUpdate(msgspec.Struct, frozen=True):
+class IncludedUpdate(msgspec.Struct, frozen=True, omit_defaults=True):
     update_id: str
     peer: str
     base_round: int
@@ -100,6 +100,8 @@ class IncludedUpdate(msgspec.Struct, frozen=True):
     capped_sample_count: int
     clip_factor: float
     weight: float
+    unchanged_round_count: int = 0
+    """The rounds after base_round that do not count as staleness, since they had no update and kept the model."""
 
 
 class RejectedUpdate(msgspec.Struct, frozen=True):

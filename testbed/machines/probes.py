@@ -43,7 +43,12 @@ def check_probes(
         has_models = view.round in model_probes and view.round - 1 in model_probes
         if not keys or not has_models or not all(key in delta_probes for key in keys):
             continue
-        weights = np.array([compute_weight(count, base, view.round) for _, base, count in keys])
+        weights = np.array(
+            [
+                compute_weight(item.sample_count, item.base_round, view.round, item.unchanged_round_count)
+                for item in view.updates
+            ]
+        )
         weights /= sum(count for _, _, count in keys)
         if has_max_update_norm:
             weights *= [update.clip_factor for update in view.updates]

@@ -97,7 +97,8 @@ def check_history(client, updates, models_by_round, last_round):
             assert included_rounds.setdefault(item.update_id, number) == number
             assert (item.base_round, item.sample_count) == (update.base_round, update.sample_count)
             assert update.base_round >= first_base_round
-            weight = item.clip_factor * update.sample_count / math.sqrt(number - update.base_round)
+            staleness = number - 1 - update.base_round - item.unchanged_round_count
+            weight = item.clip_factor * update.sample_count / math.sqrt(1 + staleness)
             for key, values in update.delta.items():
                 expected[key] += weight * values / sum(other.sample_count for other in view.updates)
         weights = read_weights(client, number)

@@ -149,7 +149,7 @@ class Workload:
         for view in rounds:
             assert view.rejected == []
             weights = safetensors.numpy.load(client.get_model_file(view.round))
-            for name, expected in self._compute_expected_weights(previous, view).items():
+            for name, expected in self._compute_expected_weights(previous, view, rounds).items():
                 np.testing.assert_allclose(weights[name], expected, rtol=2e-7, atol=1e-6, err_msg=str(view))
             for update in view.updates:
                 state = self.fleet.clients[names[-1]].get_update_status(update.update_id)
@@ -157,7 +157,9 @@ class Workload:
             previous = weights
         return rounds
 
-    def _compute_expected_weights(self, previous: Tensors, view: RoundView) -> Tensors:
+    def _compute_expected_weights(
+        self, previous: Tensors, view: RoundView, rounds: list[RoundView]
+    ) -> Tensors:
         updates = [self.acknowledged[update.update_id] for update in view.updates]
         listed = [(update.peer, update.base_round, update.sample_count) for update in view.updates]
         assert listed == [(update.peer, update.base_round, update.sample_count) for update in updates]
@@ -167,7 +169,8 @@ class Workload:
         total_sample_count = sum(update.sample_count for update in updates)
         expected = {name: values.astype(np.float64) for name, values in previous.items()}
         for update in updates:
-            weight = compute_weight(update.sample_count, update.base_round, view.round)
+            unchanged_count = sum(not item.updates for item in rounds[update.base_round + 1 : view.round])
+            weight = compute_weight(update.sample_count, update.base_round, view.round, unchanged_count)
             for name, values in update.delta.items():
                 expected[name] += weight * values.astype(np.float64) / total_sample_count
         return expected

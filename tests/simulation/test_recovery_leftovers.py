@@ -3,9 +3,9 @@
 import pytest
 
 from hubfleet.api.recovery_client import RecoveryClient
-from hubfleet.ledger.roster import Settings
+from hubfleet.ledger.roster import Settings, compute_staleness_limit
 from hubfleet.provisioning.recovery import RecoveryDraft
-from hubfleet.provisioning.validation import InventoryRow, compute_staleness_limit
+from hubfleet.provisioning.validation import InventoryRow
 from hubfleet.recovery.status import collect_recovery_status
 from simulator import Simulation, store
 from simulator.recovery import create_freeze_order

@@ -64,6 +64,7 @@ def create_rounds() -> list[RoundView]:
         ({"updates": [IncludedUpdate("b1", "b", 1, 10, 20, 1.0, 10.0)]}, ["weight"]),
         ({"updates": [IncludedUpdate("b1", "b", 1, 10, 10, 1.0, 10.0)]}, ["weight"]),
         ({"updates": [IncludedUpdate("b0", "b", 0, 10, 10, 1.0, 10 / 5**0.5)]}, []),
+        ({"updates": [IncludedUpdate("b1", "b", 1, 10, 10, 1.0, 10.0, 3)]}, ["staleness"]),
         ({"updates": [IncludedUpdate("b5", "b", 5, 10, 10, 1.0, 10.0)]}, ["staleness"]),
         ({"updates": [IncludedUpdate("other-content", "a", 1, 10, 10, 1.0, 5.0)]}, ["settled_once"]),
         ({"rejected": [RejectedUpdate("a1", "norm")]}, ["settled_once"]),

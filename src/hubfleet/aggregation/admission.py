@@ -74,7 +74,11 @@ def compute_weighting(limits: Limits, manifests: Sequence[Manifest], ledger: Led
     by_key = {item.key: item for item in adjustments}
     batches = [[get_adjustment(by_key, update) for update in manifest.updates] for manifest in manifests]
     counts = [sum(item.capped_sample_count for item in batch) for batch in batches]
-    weights = [math.fsum(compute_weight(item, ledger.round + 1) for item in batch) for batch in batches]
+    unchanged_counts = (ledger.unchanged_rounds.count_after(manifest.base_round) for manifest in manifests)
+    weights = [
+        math.fsum(compute_weight(item, ledger.round + 1, unchanged_count) for item in batch)
+        for batch, unchanged_count in zip(batches, unchanged_counts, strict=True)
+    ]
     terms = list(zip(weights, counts, (manifest.base_round for manifest in manifests), strict=True))
     return Weighting(
         adjustments,

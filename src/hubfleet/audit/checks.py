@@ -2,6 +2,8 @@
 
 import math
 import re
+from array import array
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from typing import Literal, TypeAlias
@@ -34,11 +36,6 @@ class RoundClaim(msgspec.Struct, frozen=True):
 
 def compute_quorum_size(peer_count: int) -> int:
     return max(MIN_COPY_COUNT, peer_count // 2 + 1)
-
-
-def compute_expected_weight(sample_count: int, base_round: int, round_number: int) -> float:
-    staleness = round_number - 1 - base_round
-    return sample_count / math.sqrt(1 + staleness)
 
 
 def check_agreement(claims: Iterable[RoundClaim]) -> Iterator[Violation]:
@@ -86,14 +83,15 @@ def check_listed_weights(view: RoundView) -> Iterator[Violation]:
             message = f"{subject} has base_round {update.base_round}, expected 0 to {view.round - 1}"
             yield Violation("P3", "staleness", message)
             continue
+        if (staleness := view.round - 1 - update.base_round - update.unchanged_round_count) < 0:
+            yield Violation("P3", "staleness", f"{subject} has the staleness {staleness}")
+            continue
         if not (0 <= update.clip_factor <= 1 <= update.capped_sample_count <= update.sample_count):
             message = f"{subject} has clip_factor {update.clip_factor} and capped_sample_count"
             yield Violation(
                 "P3", "weight", f"{message} {update.capped_sample_count} of {update.sample_count}"
             )
-        expected = update.clip_factor * compute_expected_weight(
-            update.capped_sample_count, update.base_round, view.round
-        )
+        expected = update.clip_factor * update.capped_sample_count / math.sqrt(1 + staleness)
         if not math.isclose(update.weight, expected, rel_tol=1e-6):
             yield Violation("P3", "weight", f"{subject} has weight {update.weight}, expected {expected}")
 
@@ -101,24 +99,43 @@ def check_listed_weights(view: RoundView) -> Iterator[Violation]:
 class LedgerChecker:
     """Runs every check that needs only the records, on one round after another in ascending order.
 
-    It keeps one record, and 2 bits for each peer and base round, since an update of any age can be included.
+    An update of any age can be included, so it keeps 8 bytes per round, and 2 bits for each peer and base round.
     """
 
     def __init__(self) -> None:
         self._parent: RoundView | None = None
+        self._changed_rounds = array("q")
+        """Those with an update or another model than their parent's, in ascending order."""
         self._settled_rounds: defaultdict[tuple[str, str], defaultdict[int, int]] = defaultdict(
             lambda: defaultdict(int)
         )
         """For each owner, by name and by id, the bitmap of its settled base rounds in pages of _PAGE_BIT_COUNT."""
 
     def check_round(self, view: RoundView, members: Collection[str]) -> list[Violation]:
-        parent, self._parent = self._parent, view
-        return [
-            *(check_chain(parent, view) if parent and parent.round == view.round - 1 else ()),
+        parent = self._parent if self._parent and self._parent.round == view.round - 1 else None
+        violations = [
+            *(check_chain(parent, view) if parent else ()),
             *self._check_settled_once(view),
             *check_voters(view, members),
             *check_listed_weights(view),
+            *self._check_unchanged_rounds(view),
         ]
+        if view.updates or (parent and parent.model_hash != view.model_hash):
+            self._changed_rounds.append(view.round)
+        self._parent = view
+        return violations
+
+    def _check_unchanged_rounds(self, view: RoundView) -> Iterator[Violation]:
+        """Every round that changed the model counts as staleness. Before store version 8, the others did too."""
+        for update in view.updates:
+            changed_count = len(self._changed_rounds) - bisect_right(self._changed_rounds, update.base_round)
+            max_count = max(0, view.round - 1 - update.base_round - changed_count)
+            if not 0 <= update.unchanged_round_count <= max_count:
+                message = (
+                    f"update {update.update_id} in round {view.round} has unchanged_round_count "
+                    f"{update.unchanged_round_count}, expected 0 to {max_count}"
+                )
+                yield Violation("P3", "staleness", message)
 
     def _check_settled_once(self, view: RoundView) -> Iterator[Violation]:
         """No (peer, base round) key is included twice, and no update id is settled twice."""

@@ -12,7 +12,6 @@ from hubfleet.ledger.roster import (
     ALL_SITES,
     MIN_QUORUM_SIZE,
     Config,
-    Expiry,
     FormerMember,
     Member,
     PeerId,
@@ -77,11 +76,19 @@ class Change(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fie
     """The order of `hubfleet upgrade`, in the format of upgrade/proof.py. That of a recovery names release 0.0.0."""
     outbound_only_sites: tuple[str, ...] | None = None
     """Replaces Roster.outbound_only_sites."""
+    ends_legacy_rules: bool = False
+    """Sets Roster.legacy_change_count, unless that is set. Store versions 1 to 7 never set it."""
 
     @property
     def needs_admin_key(self) -> bool:
         header = self.base_version, self.base_digest, self.last_round
-        return self != Change(*header, pins=self.pins, config=self.config, signer=self.signer)
+        return self != Change(
+            *header,
+            pins=self.pins,
+            config=self.config,
+            signer=self.signer,
+            ends_legacy_rules=self.ends_legacy_rules,
+        )
 
     @property
     def epoch(self) -> Epoch:
@@ -115,10 +122,6 @@ def merge_pins(pins: dict[str, int], changed: Mapping[str, int | None]) -> dict[
     return {site: number for site, number in sorted(merged.items()) if number is not None}
 
 
-def is_expired(round_number: int, expiries: Sequence[Expiry], pins: Mapping[str, int]) -> bool:
-    return any(expiry.includes(round_number) for expiry in expiries) and round_number not in pins.values()
-
-
 def count_valid_rounds(settings: Settings) -> int:
     """Return for how many rounds after its signing a change can commit."""
     return max(
@@ -134,6 +137,7 @@ def sign_change(
     sign takes a purpose and data. Raises ValueError if the change is invalid or too large.
     """
     last_round = round_number + count_valid_rounds(roster.settings)
+    fields.setdefault("ends_legacy_rules", roster.legacy_change_count is None)
     data = msgspec.msgpack.encode(Change(roster.version, roster.digest, last_round, **fields))
     if len(data) > MAX_CHANGE_BYTES:
         raise ValueError(f"the change has {len(data)} bytes, and the limit is {MAX_CHANGE_BYTES}; split it")
@@ -180,37 +184,22 @@ def _reset_version_3_fields(roster: Roster) -> Roster:
     return msgspec.structs.replace(roster, settings=settings, kept_record_count=0)
 
 
-def _compute_oldest_base_round(
-    versions: Sequence[VersionParameters], extended_rounds: Sequence[int], round_number: int
-) -> int:
-    """Return the lowest base round that round_number can include. A larger max_staleness revives none."""
-    last_rounds = [parameters.first_round - 1 for parameters in versions[1:]] + [round_number]
-    skipped_rounds = set(extended_rounds)
-    limits = [
-        last_round - 1 - parameters.max_staleness
-        for parameters, last_round in zip(versions, last_rounds, strict=True)
-        if last_round not in skipped_rounds
-    ]
-    return max([0, *limits])
-
-
 def _apply_controls(roster: Roster, change: Change, round_number: int) -> Roster:
     """Return roster with the fields of change that neither the members nor a prune affect."""
     if change.signer and change.signer not in roster.signing_keys.values():
         raise ValueError("the signing key is revoked, or was never issued for this fleet")
     old, new = roster.settings, change.settings or roster.settings
-    expiries = roster.expiries + tuple(
-        msgspec.structs.replace(expiry, pinned_rounds=tuple(sorted(set(roster.pins.values()))))
-        for expiry in old.list_expiries(round_number - 1)
-    )
     for number in (item for item in change.pins.values() if item is not None):
         if number >= round_number:
             raise ValueError(f"round {number} is not committed: the latest is {round_number - 1}")
-        if number < roster.pruned_round_count or is_expired(number, expiries, roster.pins):
+        if number < roster.pruned_round_count:  # Ledger.build_roster also refuses an expired round.
             raise ValueError(f"round {number} was pruned")
     values = {name: value for name in _REPLACED_FIELDS if (value := getattr(change, name)) is not None}
     if (old.keep_rounds, old.keep_every) != (new.keep_rounds, new.keep_every):
-        values["expiries"] = expiries
+        values["expiries"] = roster.expiries + tuple(
+            msgspec.structs.replace(expiry, pinned_rounds=tuple(sorted(set(roster.pins.values()))))
+            for expiry in old.list_expiries(round_number - 1)
+        )
     if change.is_paused not in (None, roster.is_paused):
         values["pause_rounds"] = (*roster.pause_rounds, round_number)
     if change.extends_window:
@@ -232,6 +221,10 @@ class _Draft:
 
     def apply(self, change: Change, round_number: int) -> None:
         self._roster = roster = _apply_controls(self._roster, change, round_number)
+        if change.ends_legacy_rules and roster.legacy_change_count is None:
+            self._roster = roster = msgspec.structs.replace(
+                roster, legacy_change_count=len(self._versions) - 1
+            )
         id_count = self._versions[-1].id_count
         for peer_id in change.removed:
             self._check_enrolled(peer_id)
@@ -262,7 +255,9 @@ class _Draft:
                 )
             if (pinned_round := min(roster.pins.values(), default=count)) < count:
                 raise ValueError(f"round {pinned_round} is pinned, so it cannot be pruned")
-            base_round = _compute_oldest_base_round(self._versions, roster.extended_rounds, round_number)
+            base_round = msgspec.structs.replace(
+                roster, versions=tuple(self._versions)
+            ).find_oldest_base_round(round_number)
             # A prune of store version 2 may have deleted records inside the staleness window.
             kept_count = max(0, count - max(roster.oldest_record_round, base_round))
             self._roster = msgspec.structs.replace(

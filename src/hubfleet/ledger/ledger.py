@@ -16,7 +16,6 @@ from hubfleet.ledger.change import (
     SignedChange,
     apply_changes,
     apply_legacy_changes,
-    is_expired,
 )
 from hubfleet.ledger.epoch import FIRST_EPOCH, Epoch
 from hubfleet.ledger.genesis import Checkpoint, Genesis
@@ -37,6 +36,7 @@ from hubfleet.ledger.settled import SettledKeys
 from hubfleet.ledger.size_history import SizeHistory
 from hubfleet.ledger.snapshot import Snapshot, StoredCommit
 from hubfleet.ledger.staleness import compute_statistics_age
+from hubfleet.ledger.unchanged_rounds import UnchangedRounds
 from hubfleet.runtime.buffers import DIGEST_SIZE, compute_digest
 
 __all__ = ["Ledger", "Snapshot", "StoredCommit"]
@@ -51,6 +51,7 @@ class Ledger:
     ancestry: Ancestry
     changes: tuple[CommittedChange, ...] = ()
     """Every change so far. The one at index i turns roster version i into version i + 1."""
+    unchanged_rounds: UnchangedRounds = UnchangedRounds()  # noqa: RUF009
 
     @classmethod
     def from_genesis(cls, genesis: Genesis) -> Self:
@@ -81,9 +82,11 @@ class Ledger:
             missing_size = (body.round - ancestry.stop_round) * DIGEST_SIZE
             ancestry = ancestry.extend(hashes[len(hashes) - missing_size :])
         roster = self._replay_changes(entries, ancestry.first_round)
-        if body.settled_digest != snapshot.settled.digest or body.roster_digest != roster.digest:
+        settled, unchanged_rounds = snapshot.settled, snapshot.unchanged_rounds
+        digests = settled.digest, roster.digest, unchanged_rounds.digest
+        if (body.settled_digest, body.roster_digest, body.unchanged_digest) != digests:
             raise ValueError(f"the snapshot of round {body.round} does not match its record")
-        ledger = type(self)(commit, snapshot.settled, roster, ancestry, self.changes + entries)
+        ledger = type(self)(commit, settled, roster, ancestry, self.changes + entries, unchanged_rounds)
         if ancestry.digest != (body.ancestry_digest or ancestry.digest) or not ledger.may_descend_from(self):
             raise ValueError(f"the record of round {body.round} does not descend from round {self.round}")
         return ledger
@@ -107,7 +110,8 @@ class Ledger:
         """The snapshot omits the hashes of the rounds below known_round."""
         ancestry = self.ancestry
         hashes = ancestry.get_hashes(known_round, self.round)
-        return Snapshot(StoredCommit.from_commit(self.commit), self.settled, ancestry.first_round, hashes)
+        commit = StoredCommit.from_commit(self.commit)
+        return Snapshot(commit, self.settled, ancestry.first_round, hashes, self.unchanged_rounds)
 
     def to_checkpoint(self) -> Checkpoint:
         return Checkpoint(self.to_snapshot(), self.changes)
@@ -190,12 +194,24 @@ class Ledger:
     def expiries(self) -> tuple[Expiry, ...]:
         return self.roster.expiries + self.roster.settings.list_expiries(self.round)
 
+    @cached_property
+    def first_kept_rounds(self) -> tuple[int, ...]:
+        """For each of expiries, the round from which on it spares the rounds that are not in unchanged_rounds."""
+        rounds = self.unchanged_rounds.first_kept_rounds
+        if keep_rounds := self.roster.settings.keep_rounds:
+            rounds += (self.unchanged_rounds.find_first_kept_round(keep_rounds, self.round),)
+        return (*(expiry.stop_round for expiry in self.expiries[: len(self.expiries) - len(rounds)]), *rounds)
+
     def is_pruned(self, round_number: int) -> bool:
         """Return whether a prune or the retention settings have released the model of round_number, for good."""
-        roster = self.roster
-        return round_number < roster.pruned_round_count or is_expired(
-            round_number, self.expiries, roster.pins
+        if round_number < self.roster.pruned_round_count:
+            return True
+        is_expired = any(
+            expiry.includes(round_number)
+            and (round_number < first_round or round_number in self.unchanged_rounds)
+            for expiry, first_round in zip(self.expiries, self.first_kept_rounds, strict=True)
         )
+        return is_expired and round_number not in self.roster.pins.values()
 
     def find_config(self, base_round: int, site: str) -> Config:
         """Return the values of site as they were after base_round."""
@@ -227,7 +243,11 @@ class Ledger:
 
     def build_roster(self, change: SignedChange | None) -> Roster:
         """Return the roster after a next record with change. Raises ValueError if change is invalid."""
-        return apply_changes(self.roster, self._list_entries(change))
+        roster = apply_changes(self.roster, self._list_entries(change))
+        for number in change.decode().pins.values() if change else ():
+            if number is not None and self.is_pruned(number):
+                raise ValueError(f"round {number} was pruned")
+        return roster
 
     def _list_entries(self, change: SignedChange | None) -> tuple[CommittedChange, ...]:
         return (CommittedChange(self.round + 1, change),) if change else ()
@@ -237,8 +257,17 @@ class Ledger:
     ) -> SettledKeys:
         updates = [update for batch in batches for update in batch.iterate_updates()]
         updates += [rejection.update for rejection in rejections]
-        max_staleness = roster.get_max_staleness(self.round + 2)
-        return self.settled.add(updates, self.round + 1, max_staleness, roster.last_replacement_round)
+        max_age = roster.compute_max_base_age(self.round + 2)
+        return self.settled.add(updates, self.round + 1, max_age, roster.last_replacement_round)
+
+    def _extend_unchanged_rounds(
+        self, model: ModelManifest, batches: Sequence[Batch], roster: Roster
+    ) -> UnchangedRounds:
+        is_unchanged = not batches and model.sha256 == self.record.body.model.sha256
+        has_new_expiry = len(roster.expiries) > len(self.roster.expiries)
+        return self.unchanged_rounds.add(
+            self.round + 1 if is_unchanged else None, self.first_kept_rounds[-1:] if has_new_expiry else ()
+        )
 
     def build_record(
         self,
@@ -268,6 +297,7 @@ class Ledger:
         keeps_last_change = not (delta or is_replacement) and roster.timeline == self.roster.timeline
         if unarchived_rounds is None:
             unarchived_rounds = self.record.body.unarchived_rounds
+        base_rounds = sorted({update.base_round for batch in batches for update in batch.iterate_updates()})
         body = Record(
             round=self.round + 1,
             parent_hash=self.record.hash,
@@ -293,6 +323,12 @@ class Ledger:
             change=change,
             settled_lists=settled.lists if is_prune else self.settled.lists if is_replacement else (),
             statistics_age=compute_statistics_age(self.record.body, model, has_same_statistics),
+            unchanged_digest=self._extend_unchanged_rounds(model, batches, roster).digest,
+            unchanged_round_counts={
+                number: count
+                for number in base_rounds
+                if (count := self.unchanged_rounds.count_after(number))
+            },
         )
         return EncodedRecord.encode(body)
 
@@ -319,4 +355,9 @@ class Ledger:
             settled = settled.to_legacy()  # A release with store version 1 to 4 may have proposed the record.
         if settled.digest != body.settled_digest:
             raise ValueError(f"the record of round {body.round} commits to other settled keys")
-        return type(self)(commit, settled, roster, ancestry, self.changes + entries)
+        unchanged_rounds = self.unchanged_rounds  # It stays empty under a release with store version 1 to 7.
+        if body.unchanged_digest or unchanged_rounds.digest:
+            unchanged_rounds = self._extend_unchanged_rounds(body.model, body.batches, roster)
+        if unchanged_rounds.digest != body.unchanged_digest:
+            raise ValueError(f"the record of round {body.round} commits to other unchanged rounds")
+        return type(self)(commit, settled, roster, ancestry, self.changes + entries, unchanged_rounds)

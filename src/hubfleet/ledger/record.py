@@ -82,9 +82,9 @@ def get_adjustment(adjustments: Mapping[UpdateKey, Adjustment], update: Update) 
     return adjustments.get(update.key) or Adjustment(*update.key, update.sample_count, 1.0)
 
 
-def compute_weight(adjustment: Adjustment, round_number: int) -> float:
-    """Return the weight of an update in round_number."""
-    staleness = round_number - 1 - adjustment.base_round
+def compute_weight(adjustment: Adjustment, round_number: int, unchanged_round_count: int) -> float:
+    """Return the weight of an update in round_number. unchanged_round_count is that after its base round."""
+    staleness = round_number - 1 - adjustment.base_round - unchanged_round_count
     return adjustment.clip_factor * adjustment.capped_sample_count / math.sqrt(1 + staleness)
 
 
@@ -216,6 +216,10 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True):
     """Only a round without a delta passes it on, and only while the fleet has a server_momentum."""
     report: bytes = b""
     """An encoded RoundReport, which only the coordinator and the monitoring decode."""
+    unchanged_digest: bytes = b""
+    """The digest of the UnchangedRounds up to this one."""
+    unchanged_round_counts: dict[RoundNumber, RoundNumber] = {}
+    """For the base round of each batch, the number of UnchangedRounds after it, unless that is 0."""
 
 
 _record_decoder = msgspec.msgpack.Decoder(Record)

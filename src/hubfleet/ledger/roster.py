@@ -23,6 +23,9 @@ MAX_HEARTBEAT_SECONDS = 12.5
 """At this interval, compute_catch_up_delay reaches CATCH_UP_SECONDS."""
 MAX_CATCH_UP_HEARTBEAT_SECONDS = 2.0
 COMMIT_INTERVAL_SECONDS = 600.0  # Promise P5.
+MAX_SETTLED_BYTES = 4 * 2**20
+"""A catch-up sends the settled keys of the staleness window in one frame, with a record. Part of the store format."""
+_SETTLED_ENTRY_BYTES = 8  # The base round and the length of its bitmap.
 ALL_SITES = ""
 """The key of the pin or the config that applies to a site without its own."""
 
@@ -46,6 +49,11 @@ class Precision(enum.StrEnum):
 
 def compute_quorum_size(member_count: int) -> int:
     return max(MIN_QUORUM_SIZE, member_count // 2 + 1)
+
+
+def compute_staleness_limit(id_count: int) -> int:
+    """Return the longest staleness window for which the settled keys of id_count peer ids fit MAX_SETTLED_BYTES."""
+    return MAX_SETTLED_BYTES // (math.ceil(id_count / 8) + _SETTLED_ENTRY_BYTES)
 
 
 class Member(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -76,7 +84,10 @@ class Member(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class Expiry(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """The rounds below stop_round lose their models, except for the pinned ones and the multiples of keep_every."""
+    """The rounds below stop_round lose their models, except for the pinned ones and the multiples of keep_every.
+
+    Ledger.is_pruned also spares the last trained rounds.
+    """
 
     stop_round: int
     keep_every: int
@@ -107,7 +118,7 @@ class Settings(msgspec.Struct, frozen=True):
     """Unset means EXACT. COMPACT moves about a tenth of the bytes. It is off by default because it changes the
     result; turn it on where `init` recommends it for the links. See journal/chunk-format.md."""
     keep_rounds: int | msgspec.UnsetType = msgspec.UNSET
-    """Only this many of the newest rounds keep their models. Unset means all."""
+    """Only this many of the newest rounds, and of the newest trained ones, keep their models. Unset means all."""
     keep_every: int | msgspec.UnsetType = msgspec.UNSET
     """The multiples of this number keep their models despite keep_rounds."""
     server_learning_rate: float | msgspec.UnsetType = msgspec.UNSET
@@ -175,6 +186,11 @@ class VersionParameters(msgspec.Struct, frozen=True, array_like=True, gc=False):
     id_count: int
     max_staleness: int
 
+    @property
+    def age_limit(self) -> int:
+        """The rounds by which a base round in the staleness window can lag, however few of them count."""
+        return max(self.max_staleness, compute_staleness_limit(self.id_count))
+
 
 class Timeline(msgspec.Struct, frozen=True, array_like=True):
     """Identifies the history that a recovery from a lost majority began."""
@@ -225,6 +241,9 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
     """The rounds whose records have changed is_paused."""
     outbound_only_sites: tuple[str, ...] = ()
     """The sites that accept no connection from other sites, sorted. Their addresses are valid only in their LAN."""
+    legacy_change_count: int | None = None
+    """The changes that replay by the rules of store versions 1 to 7, or None if all do. The rounds of the later ones
+    do not count towards max_staleness."""
 
     def get_sharing_round(self, round_number: int) -> int:
         """Return the round of the pause during which round_number was decided, or else round_number.
@@ -303,6 +322,26 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
             for number in range(first_round, round_number + 1)
         )
 
+    def _count_uncounted_rounds(self, base_round: int, version: int) -> int:
+        """Return how many rounds after base_round, and before those of version, do not count towards max_staleness."""
+        if self.legacy_change_count is None:
+            return 0
+        return max(0, version - max(self.legacy_change_count, self.get_version(base_round + 1)))
+
+    def compute_max_base_age(self, round_number: int) -> int:
+        """Like get_max_staleness, but plus the rounds inside the window that do not count."""
+        version, max_staleness = self.get_version(round_number), self.get_max_staleness(round_number)
+
+        def count_rounds(age: int) -> int:
+            return age - self._count_uncounted_rounds(round_number - 1 - age, version)
+
+        ages = range(min(round_number - 1, self.get_parameters(round_number).age_limit) + 1)
+        return max(max_staleness, bisect.bisect_right(ages, max_staleness, key=count_rounds) - 1)
+
+    def find_oldest_base_round(self, round_number: int) -> int:
+        """Return the start of the staleness window of round_number."""
+        return bisect.bisect_left(range(round_number), round_number, key=self.get_last_round)
+
     def get_electorate(self, round_number: int) -> int:
         """Return the bitmap of the peers that were enrolled when round_number was decided."""
         removed = (former.member.id for former in self.former_members if former.last_round < round_number)
@@ -313,11 +352,13 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
 
         A later increase of max_staleness does not move the start of the window back.
         """
-        versions = self.list_versions()[self.get_version(base_round + 1) :]
-        for parameters, following in zip(versions, (*versions[1:], None), strict=True):
+        versions = self.list_versions()
+        for version in range(self.get_version(base_round + 1), len(versions)):
+            parameters = versions[version]
             first_round = parameters.first_round + (parameters.first_round in self._extended_round_set)
-            expiry_round = max(first_round, base_round + 2 + parameters.max_staleness)
-            if following is None or expiry_round < following.first_round:
+            max_age = parameters.max_staleness + self._count_uncounted_rounds(base_round, version)
+            expiry_round = max(first_round, base_round + 2 + min(max_age, parameters.age_limit))
+            if version + 1 < len(versions) and expiry_round < versions[version + 1].first_round:
                 break
         return expiry_round - 1
 

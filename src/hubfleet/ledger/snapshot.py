@@ -7,6 +7,7 @@ import msgspec
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap
 from hubfleet.ledger.record import Commit, EncodedRecord, RoundNumber
 from hubfleet.ledger.settled import SettledKeys
+from hubfleet.ledger.unchanged_rounds import UnchangedRounds
 
 
 class StoredCommit(msgspec.Struct, frozen=True, array_like=True):
@@ -30,3 +31,4 @@ class Snapshot(msgspec.Struct, frozen=True, array_like=True):
     ancestry_first_round: RoundNumber = 0
     ancestor_hashes: bytes = b""
     """The end of the record's Ancestry: the hashes that the reader does not have from elsewhere."""
+    unchanged_rounds: UnchangedRounds = UnchangedRounds()

@@ -351,10 +351,12 @@ class Peer:
                     update.sample_count,
                     adjustment.capped_sample_count,
                     adjustment.clip_factor,
-                    compute_weight(adjustment, body.round),
+                    compute_weight(adjustment, body.round, unchanged_count),
+                    unchanged_count,
                 )
                 for update in commit.record.updates
                 for adjustment in [get_adjustment(commit.record.adjustments, update)]
+                for unchanged_count in [body.unchanged_round_counts.get(update.base_round, 0)]
             ],
             rejected=[RejectedUpdate(rejection.update.id, rejection.reason) for rejection in body.rejections],
             roster_version=roster.get_version(body.round),

@@ -11,10 +11,10 @@ from hubfleet.ledger.change import count_valid_rounds, sign_change
 from hubfleet.ledger.epoch import Epoch
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.replacement import Replacement
-from hubfleet.ledger.roster import MIN_QUORUM_SIZE, Acknowledgement, Timeline
+from hubfleet.ledger.roster import MIN_QUORUM_SIZE, Acknowledgement, Timeline, compute_staleness_limit
 from hubfleet.provisioning.admin_record import AdminRecord
 from hubfleet.provisioning.roster_edit import RosterEdit
-from hubfleet.provisioning.validation import InventoryRow, compute_staleness_limit
+from hubfleet.provisioning.validation import InventoryRow
 from hubfleet.recovery.participant import InstallRecovery
 from hubfleet.recovery.plan import FREEZE_PURPOSE, FreezeOrder
 from hubfleet.recovery.status import Installation, RecoveryStatus

@@ -17,9 +17,9 @@ from hubfleet.ledger.roster import (
     MIN_HEARTBEAT_SECONDS,
     MIN_QUORUM_SIZE,
     Settings,
+    compute_staleness_limit,
 )
 from hubfleet.transport.address import ALL_INTERFACES, parse_address
-from hubfleet.transport.network import MAX_HEADER_BYTES
 
 CATCH_UP_SECONDS = 60.0
 """Promise P4."""
@@ -28,9 +28,6 @@ MAX_SERVER_LEARNING_RATE = 100
 MAX_ROUND_SECONDS = 540.0
 """From this round_period or collect_timeout on, a round has no latest close, which promise P5 needs."""
 MAX_NAME_LENGTH = 63
-MAX_SETTLED_BYTES = MAX_HEADER_BYTES // 2
-"""A catch-up sends the settled keys of the staleness window in one frame, together with a record."""
-_SETTLED_ENTRY_BYTES = 8  # The base round and the length of its bitmap.
 RATE_COLUMNS = ("uplink_mbit", "downlink_mbit")
 SITE_COLUMNS = (*RATE_COLUMNS, "outbound_only")
 """A value in any row of a site applies to the site."""
@@ -200,11 +197,6 @@ def validate_settings(settings: Settings, peer_count: int) -> None:
     if settings.keep_every and not settings.keep_rounds:
         raise ConfigurationError("--keep-every needs --keep-rounds, without which all rounds are kept")
     validate_max_staleness(settings.max_staleness, peer_count)
-
-
-def compute_staleness_limit(id_count: int) -> int:
-    """Return the largest max_staleness for which the settled keys of id_count peer ids fit MAX_SETTLED_BYTES."""
-    return MAX_SETTLED_BYTES // (math.ceil(id_count / 8) + _SETTLED_ENTRY_BYTES)
 
 
 def validate_max_staleness(max_staleness: int, id_count: int) -> None:

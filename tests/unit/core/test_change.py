@@ -120,5 +120,5 @@ def test_last_round_of_a_base_round_is_where_it_leaves_the_window(first_stalenes
         last_round = max(item.round + 1 for item in ledgers if item.settled.oldest_base_round <= base_round)
         assert roster.get_last_round(base_round) == last_round
         for round_number in range(base_round + 1, last_round + 1):
-            staleness = round_number - 1 - base_round
+            staleness = sum(not item.record.body.change for item in ledgers[base_round + 1 : round_number])
             assert staleness <= roster.get_max_staleness(round_number)

@@ -12,7 +12,11 @@ from tests.unit.core.round_script import create_ledger
 
 
 def commit_empty_round(ledger, **fields):
-    change = sign_change(ledger.roster, ledger.round, lambda *_: b"", **fields) if fields else None
+    change = (
+        sign_change(ledger.roster, ledger.round, lambda *_: b"", ends_legacy_rules=False, **fields)
+        if fields
+        else None
+    )
     return ledger.advance(Commit(ledger.build_record(ledger.record.body.model, change=change), 0))
 
 
