@@ -84,7 +84,7 @@ class FakeClient(AdminClient):
         super().__init__("unused")
         self.rounds = create_rounds()
         self.models: list[bytes | HubfleetError] = [bytes([view.round]) for view in self.rounds]
-        self.holders = MEMBERS[:3]
+        self.holders = self.record_holders = MEMBERS[:3]
         self.is_reachable = True
         members = tuple(Member(index, name, "site", "unused:1") for index, name in enumerate(MEMBERS))
         self.ledger = SimpleNamespace(
@@ -118,6 +118,9 @@ class FakeClient(AdminClient):
 
     def get_holders(self, round_number: int) -> list[str]:
         return self.holders
+
+    def get_record_holders(self, round_number: int) -> list[str]:
+        return self.record_holders
 
     def _send_request(self, method: str, target: str, body: bytes | None = None) -> bytes:
         model = self.models[int(target.split("/")[3])]
@@ -182,6 +185,16 @@ def test_pruned_model_passes() -> None:
     client.models[2].http_status = HTTPStatus.GONE
 
     assert list_failed_checks(client) == set()
+
+
+def test_record_of_an_expired_round_needs_three_holders() -> None:
+    client = FakeClient()
+    client.models[2], client.record_holders = PrunedError("expired"), MEMBERS[:2]
+
+    report = audit_clients({"a": client})
+
+    assert [violation.message[:7] for violation in report.violations] == ["round 2"]
+    assert report.model_count == report.record_count - 1
 
 
 def test_pruned_rounds_are_not_requested() -> None:

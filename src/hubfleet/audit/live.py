@@ -231,11 +231,11 @@ def _check_history(
             if round_number in claimed_rounds:
                 source_claims.append(RoundClaim(source.peer, view.round, view.model_hash, view.record_hash))
             if model_count is None or round_number > source.round - model_count:
-                if not ledger.is_pruned(round_number):
-                    model, model_violations = fetch_model(client, view)
-                    report.model_count += model is not None
-                    violations += model_violations
-                elif round_number:  # Round 0 is provisioned on every peer.
+                model, model_violations = fetch_model(client, view)
+                report.model_count += model is not None
+                violations += model_violations
+                has_expired = model is None and not model_violations
+                if has_expired and round_number:  # Round 0 is provisioned on every peer.
                     violations += _check_record_holders(client, round_number)
         report.add_violations(violations)
     return source_claims
