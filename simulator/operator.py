@@ -15,7 +15,7 @@ from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.replacement import ModelFormat, Replacement
 from hubfleet.ledger.roster import Member, Settings
 from hubfleet.membership.bootstrap import sign_start_order
-from hubfleet.membership.changes import UPLOAD_STEP
+from hubfleet.membership.changes import STAGING_STEP, UPLOAD_STEP
 from hubfleet.model.header import extract_header
 from hubfleet.peer.peer import Peer
 from simulator.fleet import Fleet
@@ -179,6 +179,10 @@ class Operator:
         try:
             while request.round is None and (self.is_waiting or request.outlasts_heal):
                 view = await via.peer.changes.submit(request.signed, POLL_SECONDS, skips_drain)
+                if view.waiting_for != request.waiting_for and str(view.waiting_for).startswith(STAGING_STEP):
+                    start_time = (
+                        fleet.now
+                    )  # As the command's timeout, this one runs from the latest progress.
                 request.round, request.waiting_for, request.heartbeat_time = (
                     view.round,
                     view.waiting_for,

@@ -54,6 +54,36 @@ def test_command_returns_once_its_peer_has_a_quorum_in_the_new_format(create_wor
     assert sum(map(bool, results)) >= 2
 
 
+@pytest.mark.parametrize("rival", ["config", "model"])
+def test_command_signs_again_after_another_change_unless_that_replaces_the_model(
+    create_workload, tmp_path, rival
+):
+    workload = create_workload()
+    fleet = workload.fleet
+    workload.run_rounds(1)
+    directory, path = fleet.get_peer_directory(fleet.names[0]), tmp_path / "new.safetensors"
+    path.write_bytes(encode_weights(create_tensors(5)))
+    upload_model = AdminClient.upload_model
+    rivals = [("config", "set", "key=1") if rival == "config" else ("model", "set", "--round", 0)]
+
+    def upload_after_another_change(client, model):
+        if rivals:
+            commit(fleet, *rivals.pop())
+        upload_model(client, model)
+
+    arguments = ["model", "set", "--file", path, "--peer-directory", directory]
+    with mock.patch.object(AdminClient, "upload_model", upload_after_another_change):
+        result = CliRunner().invoke(
+            create_application(),
+            [*map(str, arguments), "--admin-directory", str(directory.parents[1] / "admin")],
+        )
+
+    ledger = AdminClient.from_peer_directory(directory).get_ledger()
+    is_committed = ledger.record.body.model.sha256 == hashlib.sha256(path.read_bytes()).digest()
+    assert is_committed == (result.exit_code == 0) == (rival == "config"), result.output
+    assert len(ledger.roster.replacement_rounds) == 1
+
+
 def test_invalid_commands_change_nothing(create_workload, tmp_path):
     workload = create_workload()
     fleet, name = workload.fleet, workload.fleet.names[0]

@@ -30,6 +30,15 @@ YARD_CONFIG = FleetConfig(
     scaled_model_bytes=80e6,
     lan_mbit=1000.0,
 )
+SLOW_SOURCE_CONFIG = replace(
+    YARD_CONFIG,
+    sites=(Site(2, 500.0, 500.0), Site(2, 500.0, 500.0), Site(1, 0.4, 50.0)),
+    settings=Settings(round_period=120.0, collect_timeout=30.0),
+    training_time=5.0,
+    chunk_count=64,
+    coordinates_per_peer=800_000,  # 16 MB.
+    scaled_model_bytes=None,
+)
 
 
 @contextmanager
@@ -52,6 +61,10 @@ def set_model(simulation, via, model, source_round=None):
     count = len(simulation.history.replacements)
     simulation.run_until(lambda: len(simulation.history.replacements) > count, 300.0, "the replacement")
     return max(simulation.history.replacements)
+
+
+def list_staging_hosts(simulation):
+    return [host for host in simulation.hosts if host.peer.components.disseminator.server.staged]
 
 
 def has_published(host, model):
@@ -114,14 +127,8 @@ def test_rounds_go_on_after_the_loss_of_the_only_copy(role, stop):
         coordinator = simulation.find_hosts_with_role("coordinator")[0]
         via = coordinator if role == "coordinator" else simulation.list_other_hosts([coordinator])[0]
         simulation.operator.set_model(via, choose_model(simulation, "file")[0])
-        follower = via.peer.components.follower
-
-        def stop_once_the_model_spreads():
-            if follower.heartbeat and follower.heartbeat.candidate and follower.heartbeat.candidate.model:
-                simulation.scheduler.call_later(0.0, getattr(via, stop))
-
-        follower.heartbeat_received.subscribe(stop_once_the_model_spreads)
-        simulation.run_until(lambda: not via.is_responsive, 30.0, "the model to spread")
+        simulation.run_until(lambda: len(list_staging_hosts(simulation)) > 1, 30.0, "the model to spread")
+        getattr(via, stop)()
         round_number = simulation.history.latest_round + 1
 
         assert simulation.wait_for_round(round_number + 1) < 60
@@ -130,7 +137,7 @@ def test_rounds_go_on_after_the_loss_of_the_only_copy(role, stop):
         stop = "resume"  # A paused process may spread the model again in the healed phase.
 
 
-def test_round_waits_for_only_one_of_several_models_that_do_not_spread():
+def test_no_round_waits_for_several_models_that_do_not_spread():
     """A source does not spread its model while, for example, a failed disk holds it at an old download."""
     with run_fleet() as simulation, ExitStack() as stack:
         simulation.run_until(lambda: simulation.find_hosts_with_role("coordinator"), 10.0, "a coordinator")
@@ -141,8 +148,60 @@ def test_round_waits_for_only_one_of_several_models_that_do_not_spread():
             stack.enter_context(mock.patch.object(server.adverts, "publish"))
             simulation.operator.set_model(via, create_model(simulation, (1 + index) / 8, 0))
 
-        assert 60 < simulation.wait_for_round(round_number) < 80
+        for index in range(8):
+            assert simulation.wait_for_round(round_number + index) < 20
         assert not simulation.history.replacements
+
+
+def test_rounds_keep_their_period_while_a_file_spreads_from_a_slow_box():
+    with Simulation(SLOW_SOURCE_CONFIG) as simulation:
+        run_to_round(simulation, 2)
+        request = simulation.operator.set_model(simulation.hosts[-1], create_model(simulation, 0.5, 0))
+        start_time, history = simulation.now, simulation.history
+        while not history.replacements:
+            assert request.error is None
+            assert (
+                simulation.wait_for_round(history.latest_round + 1) < 1.5 * simulation.settings.round_period
+            )
+        assert 320 < simulation.now - start_time < 900  # The uplink needs 320 s for one copy.
+        assert all(history.views[number].updates for number in range(3, history.latest_round - 1))
+        simulation.run_until(lambda: not list_staging_hosts(simulation), 60.0, "the release of the model")
+
+
+@pytest.mark.parametrize("end", ["interrupt", "power loss"])
+def test_abandoned_staging_releases_its_memory_and_admits_another_model(end):
+    with Simulation(SLOW_SOURCE_CONFIG) as simulation:
+        run_to_round(simulation, 2)
+        simulation.operator.set_model(via := simulation.hosts[-1], create_model(simulation, 0.5, 0))
+        simulation.run_until(lambda: list_staging_hosts(simulation) == simulation.hosts, 60.0, "the staging")
+        if end == "interrupt":
+            simulation.operator.is_waiting = False
+        else:
+            via.lose_power()
+        timeout = 30.0 if end == "interrupt" else 80.0
+        simulation.run_until(
+            lambda: not any(host.is_running for host in list_staging_hosts(simulation)), timeout, "its end"
+        )
+        simulation.operator.is_waiting = True
+        via.start()
+        set_model(simulation, simulation.hosts[0], model := create_model(simulation, 0.25, 0))
+        assert list(simulation.history.replacements.values()) == [model]
+
+
+def test_staged_model_commits_after_the_loss_of_its_source():
+    with run_fleet() as simulation:
+        simulation.run_until(lambda: simulation.find_hosts_with_role("coordinator"), 10.0, "a coordinator")
+        via = simulation.list_other_hosts(simulation.find_hosts_with_role("coordinator"))[0]
+        simulation.operator.set_model(via, choose_model(simulation, "file")[0])
+        follower = via.peer.components.follower
+
+        def stop_once_a_round_has_the_change():
+            if follower.heartbeat and follower.heartbeat.candidate and follower.heartbeat.candidate.model:
+                simulation.scheduler.call_later(0.0, via.lose_power)
+
+        follower.heartbeat_received.subscribe(stop_once_a_round_has_the_change)
+        simulation.run_until(lambda: simulation.history.replacements, 60.0, "the replacement")
+        assert not via.is_running
 
 
 def test_model_that_no_quorum_can_store_is_refused_and_rounds_go_on():

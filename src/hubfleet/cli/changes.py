@@ -12,10 +12,10 @@ import typer
 from hubfleet.api.admin_client import AdminClient
 from hubfleet.cli.common import JsonOption, PeerDirectoryOption, escape_text, print_diagnostic, print_warning
 from hubfleet.errors import ConfigurationError, HubfleetError, UnavailableError
-from hubfleet.ledger.change import sign_change
+from hubfleet.ledger.change import SignedChange, sign_change
 from hubfleet.ledger.errors import ChangeRefusedError
 from hubfleet.ledger.ledger import Ledger
-from hubfleet.membership.changes import UPLOAD_STEP
+from hubfleet.membership.changes import STAGING_STEP, UPLOAD_STEP
 from hubfleet.membership.member_drain import DRAIN_STEP
 from hubfleet.provisioning.admin import AdminDirectory
 from hubfleet.provisioning.admin_record import AdminRecord, update_record
@@ -71,7 +71,8 @@ class ChangeCommand:
     timeout: Annotated[
         float,
         typer.Option(
-            metavar="SECONDS", help="How long to wait for the commit, or for a hand-over's progress."
+            metavar="SECONDS",
+            help="How long to wait for the commit, or for the progress of a hand-over or a transfer.",
         ),
     ] = 600.0
     as_json: JsonOption = False
@@ -96,27 +97,19 @@ class ChangeCommand:
     def commit_change(self, skips_drain: bool = False, model: bytes = b"", **fields: Any) -> int:
         """Commit a Change of ledger.roster with fields, and return its round. What it waits for goes to stderr.
 
-        model is that of the field replacement.
+        model is that of the field replacement. Its transfer can outlast the signed change, which is then signed anew.
 
         After InvalidSignatureError or ChangeRefusedError nothing has changed. After UnavailableError, which
         is raised at timeout or if the peer stops accepting the request, the outcome is unknown.
         """
-        client, admin, ledger, timeout = self.client, self.signer, self.ledger, self.timeout
+        client, admin, _, timeout = self.client, self.signer, self.ledger, self.timeout
         if math.isnan(timeout) or timeout <= 0:
             raise ConfigurationError(f"--timeout must be greater than 0, not {timeout:g}")
         if isinstance(admin, SigningKey):
             fields["signer"] = admin.public_key
-        try:
-            signed = sign_change(ledger.roster, ledger.round, admin.sign, **fields)
-        except ValueError as error:
-            raise ChangeRefusedError(str(error)) from None
-        save_observation(admin, observed := AdminRecord.from_ledger(ledger))
+        signed, observed = self._sign_change(fields)
         deadline, shown = time.monotonic() + timeout, None
-        drain_states: set[str] = set()
-        unknown_outcome = (
-            "the open round may still commit it, which `hubfleet members` then shows as roster version "
-            f"{ledger.roster.version + 1}, unless another change takes that version"
-        )
+        progress_states: set[str] = set()
         while (remaining_seconds := deadline - time.monotonic()) > 0:
             try:
                 view = client.submit_change(
@@ -131,19 +124,48 @@ class ChangeCommand:
             except UnavailableError as error:
                 waiting_for = f"the peer: {error}"
                 time.sleep(min(POLL_SECONDS, remaining_seconds))
+            except ChangeRefusedError:
+                if not (model and self._advance_ledger(signed)):
+                    raise
+                signed, observed = self._sign_change(fields)
+                continue
             except HubfleetError as error:
-                if shown is None or isinstance(error, ChangeRefusedError):
+                if shown is None:
                     raise
                 raise UnavailableError(
-                    f"the peer no longer reports on the change ({error}); {unknown_outcome}"
+                    f"the peer no longer reports on the change ({error}); {self._describe_unknown_outcome()}"
                 ) from error
-            if waiting_for.startswith(DRAIN_STEP) and waiting_for not in drain_states:
-                # A large archive needs longer than any fixed timeout, and a new command would verify it again.
-                drain_states.add(waiting_for)
+            if waiting_for.startswith((DRAIN_STEP, STAGING_STEP)) and waiting_for not in progress_states:
+                # A large archive or a slow link needs longer than any fixed timeout, and a new command starts anew.
+                progress_states.add(waiting_for)
                 deadline = time.monotonic() + timeout
             if waiting_for != shown:
                 print_diagnostic(f"Waiting for {escape_text(waiting_for)}")
                 shown = waiting_for
         raise UnavailableError(
-            f"the change is not committed after {timeout:g} s, waiting for {shown}; {unknown_outcome}"
+            f"the change is not committed after {timeout:g} s, waiting for {shown}; "
+            f"{self._describe_unknown_outcome()}"
+        )
+
+    def _sign_change(self, fields: dict[str, Any]) -> tuple[SignedChange, AdminRecord]:
+        try:
+            signed = sign_change(self.ledger.roster, self.ledger.round, self.signer.sign, **fields)
+        except ValueError as error:
+            raise ChangeRefusedError(str(error)) from None
+        save_observation(self.signer, observed := AdminRecord.from_ledger(self.ledger))
+        return signed, observed
+
+    def _advance_ledger(self, signed: SignedChange) -> bool:
+        """Move ledger to the peer's, if that has outdated signed without another model. Return whether it has."""
+        old, new = self.ledger, self.client.get_ledger()
+        is_outdated = new.roster.version > old.roster.version or new.round >= signed.decode().last_round
+        has_same_model = new.roster.replacement_rounds == old.roster.replacement_rounds
+        if is_advancing := is_outdated and has_same_model and new.timeline_id == old.timeline_id:
+            self.ledger = new
+        return is_advancing
+
+    def _describe_unknown_outcome(self) -> str:
+        return (
+            "the open round may still commit it, which `hubfleet members` then shows as roster version "
+            f"{self.ledger.roster.version + 1}, unless another change takes that version"
         )

@@ -14,7 +14,7 @@ ACCEPT       Paxos phase 2, for the model that a quorum has reported. No vote ca
              that only a slow or a faulty peer has.
 
 A Replacement of the model goes from any phase before ACCEPT to DISSEMINATE, with the whole model as the candidate.
-If it stops spreading, the ballot drops that change, and returns to COLLECT.
+A quorum has staged it before. If it stalls or is overdue, the ballot drops that change, and returns to COLLECT.
 
 Failover is one transition, back to COLLECT under a new plan, which excludes a peer that is lost, has failed, or
 needs a backup by the progress rule. The sites send only that peer's chunks again. An earlier candidate keeps
@@ -405,7 +405,12 @@ class Round:
             self._start_dissemination(candidate, inputs, now)
         self._propose_reported_model(now)
         has_source = self.liveness.get_live_peers(now) & make_bitmap(candidate.hubs)
-        if now - self._progress_time > (self._get_stall_timeout() if has_source else self._failure_timeout):
+        timeout = self._get_stall_timeout() if has_source else self._failure_timeout
+        # A quorum had staged the model, but may have lost it since, and a slow source must not break promise P5.
+        assert self._candidate is not None
+        min_end_time = self._candidate.start_time + STALL_TIMEOUT_FACTOR * self._failure_timeout
+        is_overdue = now > max(self._timing.empty_close_time, min_end_time)
+        if self.phase != Phase.ACCEPT and (now - self._progress_time > timeout or is_overdue):
             logger.warning("round %d goes on without its new model", self._ledger.round + 1)
             self._pending_change = self._replacement = self._candidate = None
             self._has_dropped_replacement = True

@@ -1,5 +1,7 @@
 """Serves and advertises the stored models and deltas, and the deltas and partial downloads in memory."""
 
+import asyncio
+import math
 from collections.abc import Sequence
 from functools import partial
 
@@ -18,11 +20,16 @@ from hubfleet.store.files import ModelKey
 from hubfleet.store.round_store import RoundStore
 from hubfleet.transport.channel import BUSY_REASON, BusyError, RefusedError
 from hubfleet.transport.messenger import Reply
+from hubfleet.transport.pacer import Priority
 
 UPLOAD_SLOT_COUNT = 8
 REPEAT_SLOT_COUNT = 2
 ADVERTISED_ROUND_COUNT = 3
 PARTIAL_ADVERT_DELAY = 0.02
+STAGING_UPLINK_SHARE = 0.75
+MAX_STAGING_DELAY_SECONDS = 1.0
+STAGING_ROUND = 2**48
+"""Takes the place of the round in the key of a staged model, which has none yet."""
 
 
 class ChunkServer:
@@ -32,6 +39,8 @@ class ChunkServer:
         """The pinned model during its download."""
         self.pinned_key: ModelKey | None = None
         """The pinned model once the stable path has it. The store need not."""
+        self.staged: ModelBuffer | None = None
+        """The model of a pending Replacement, or the part that has arrived. ModelStaging sets it."""
         self.held_round = -1
         self.newest_delta_key: ModelKey = -1, b""
         """The committed model whose stored ancestry is served."""
@@ -44,6 +53,7 @@ class ChunkServer:
         """The bitmap of the chunks of _shard that no other peer has read."""
         self._advert_timer = Debouncer(self.advertise)
         self._served_times: dict[int, float] = {}
+        self._next_staging_time = -math.inf
         self._delta_read_times: dict[ModelKey, float] = {}
         context.messenger.serve(ReadModel, self._serve_chunks, UPLOAD_SLOT_COUNT, sheds_load=True)
 
@@ -107,6 +117,10 @@ class ChunkServer:
     def schedule_advert(self) -> None:
         self._advert_timer.schedule(PARTIAL_ADVERT_DELAY)
 
+    def _list_buffers(self) -> dict[ModelKey, ModelBuffer]:
+        staged = {(STAGING_ROUND, self.staged.manifest.sha256): self.staged} if self.staged else {}
+        return self.buffers | self.pinned_buffers | staged
+
     def advertise(self) -> None:
         latest_round = self._context.ledger.round
         rounds = {self.held_round, *range(latest_round + 1 - ADVERTISED_ROUND_COUNT, latest_round + 2)}
@@ -114,7 +128,7 @@ class ChunkServer:
         rounds.update(self._context.roster.pins.values())
         models: dict[ModelKey, bytes | None] = {
             key: None if buffer.is_complete else encode_bitmap(buffer.chunks)
-            for key, buffer in (self.buffers | self.pinned_buffers).items()
+            for key, buffer in self._list_buffers().items()
             if buffer.chunks
         }
         if self.pinned_key:
@@ -130,7 +144,7 @@ class ChunkServer:
         self.adverts.repeat_advert()
 
     def _read_memory(self, request: ReadModel) -> Buffer | None:
-        buffer = (self.buffers | self.pinned_buffers).get((request.round, request.sha256))
+        buffer = self._list_buffers().get((request.round, request.sha256))
         if buffer and (data := buffer.read(request)) is not None:
             return data
         if request.is_delta and self._shard and self._shard[0] == request.round:
@@ -159,7 +173,22 @@ class ChunkServer:
                 raise BusyError(BUSY_REASON)
             self._unexported_chunks &= ~chunks
 
+    async def _pace_staging(self, size: int) -> None:
+        """Send the chunks in turn. Many at once would fill a slow uplink, which the round's requests need too."""
+        member, now = self._context.member, get_time()
+        if member.uplink_mbit is None:
+            return
+        delay = max(0.0, self._next_staging_time - now)
+        seconds = size / (STAGING_UPLINK_SHARE * member.uplink_bytes_per_second)
+        is_downloading = not self._context.transfer_engine.wan_downlink.has_room(Priority.ARCHIVE)
+        if max(delay, seconds if is_downloading else 0.0) > MAX_STAGING_DELAY_SECONDS:
+            raise RefusedError("other transfers need the uplink")
+        self._next_staging_time = now + delay + seconds
+        await asyncio.sleep(delay)
+
     async def _serve_chunks(self, sender: int, request: ReadModel, payload: Buffer) -> Reply:
+        if request.round == STAGING_ROUND and not self._context.is_in_site(sender):
+            await self._pace_staging(request.size)
         if self._shard and self._shard[0] == request.round:
             self._admit_shard_reader(sender, request)
         data, key = self._read_memory(request), (request.round, request.sha256)

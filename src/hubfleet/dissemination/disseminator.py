@@ -71,8 +71,6 @@ class ModelDisseminator:
         """
         self.held: Commit | None = None
         """The latest committed round whose record and model are durable here."""
-        self.offered: ModelBuffer | None = None
-        """The model of the Replacement that an operator submits through this peer."""
         self.held_changed = Signal()
         self.result_changed = Signal()
         self.idle_estimator = IdleTimeEstimator(context)
@@ -293,11 +291,17 @@ class ModelDisseminator:
         return self._selector.choose_target(self._download, target, [*proposals, ledger.record])
 
     def _has_local_copy(self, target: Target) -> bool:
-        sha256 = target.manifest.sha256
+        sha256, staged = target.manifest.sha256, self.server.staged
         is_cached = self._store.cache.find_entry(sha256) or (
-            self.offered and self.offered.manifest.sha256 == sha256
+            staged and staged.is_complete and staged.manifest.sha256 == sha256
         )
         return bool(is_cached) or self._store.has_model(self._find_source_round(target), sha256)
+
+    async def read_local_copy(self, target: Target) -> Buffer | None:
+        """Return the model of target if the store has it, under any round that target allows."""
+        if not self._has_local_copy(target):
+            return None
+        return await self._store.read_model(self._find_source_round(target), target.manifest)
 
     def _find_source_round(self, target: Target) -> int:
         """Return the stored round that may have the model of target."""
@@ -326,11 +330,10 @@ class ModelDisseminator:
         if has_chunks:
             self.server.correct_adverts()  # Its neighbours in the site may be waiting for further chunks.
         self._store.pinned_round = target.round
-        if buffer is None and self.offered and self.offered.manifest == target.manifest:
-            buffer = self.offered
+        if buffer is None and (staged := self.server.staged) and staged.manifest == target.manifest:
+            buffer = staged
         elif buffer is None:
-            round_number, has_copy = self._find_source_round(target), self._has_local_copy(target)
-            model = await self._store.read_model(round_number, target.manifest) if has_copy else None
+            model = await self.read_local_copy(target)
             buffer = ModelBuffer(target.manifest, model, is_delta=target.parent is not None)
         self.server.buffers[target.key] = buffer
         is_behind = (

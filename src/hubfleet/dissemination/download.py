@@ -42,8 +42,9 @@ class Download:
         is_catch_up: bool,
         changed: Signal,
         on_progress: Callable[[], None],
+        min_priority: Priority = Priority.ROUND,
     ) -> None:
-        """changed is notified whenever a request ends."""
+        """changed is notified whenever a request ends. A higher min_priority gives way to more transfers."""
         self.target = target
         self.buffer = buffer
         self.is_catch_up = is_catch_up
@@ -61,7 +62,7 @@ class Download:
         self._is_committed = self.policy.needs_spare_source = target.round <= context.ledger.round
         """At the start of the download. A quorum then has every chunk, so any source can be replaced."""
         self._on_progress = on_progress
-        self._priority = Priority.CATCH_UP if is_catch_up else Priority.ROUND
+        self._priority = max(min_priority, Priority.CATCH_UP if is_catch_up else Priority.ROUND)
         self._context = context
         self._changed = changed
         self._start_time = self._progress_time = get_time()
@@ -247,11 +248,10 @@ class Download:
             self._first_chunk = self._context.rng.choice(list_bits(available))
         preferred = available >> self._first_chunk << self._first_chunk or available
         first = (preferred & -preferred).bit_length() - 1
-        count = 1
-        while (
-            available >> first + count & 1
-            and offsets[first + count + 1] - offsets[first] <= pacer.request_bytes
-        ):
+        count, max_bytes = 1, float(pacer.request_bytes)
+        if self._priority == Priority.ARCHIVE:  # The source's own requests wait behind the reply.
+            max_bytes = min(max_bytes, TARGET_DELAY * self.policy.get_rate(source))
+        while available >> first + count & 1 and offsets[first + count + 1] - offsets[first] <= max_bytes:
             count += 1
         # Its sources keep a delta in memory for a slow reader.
         is_behind = self.is_behind or (

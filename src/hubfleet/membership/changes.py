@@ -18,6 +18,7 @@ from hubfleet.components import PeerComponents
 from hubfleet.consensus.messages import Heartbeat
 from hubfleet.consensus.paxos import Ballot
 from hubfleet.dissemination.model_buffer import ModelBuffer
+from hubfleet.dissemination.staging import ModelStaging
 from hubfleet.errors import UnavailableError
 from hubfleet.ledger.change import Change, SignedChange
 from hubfleet.ledger.errors import ChangeRefusedError, InvalidSignatureError
@@ -45,6 +46,7 @@ from hubfleet.views import ChangeView
 
 UPLOAD_STEP = "the upload of the model"
 """The client answers this ChangeView.waiting_for with add_model."""
+STAGING_STEP = "the transfer of the model"
 RETRY_HEARTBEATS = 0.5
 ROUND_TRIP_SAMPLE_COUNT = 3  # The first one may include a handshake.
 MAX_CONCURRENT_HANDSHAKES = 8
@@ -65,6 +67,11 @@ class _Attempt:
     staged_rounds: set[int] = field(default_factory=set)
     expiry_time: float = -math.inf
     has_checked_members: bool = False
+    member_refusal: ChangeRefusedError | None = None
+    """The result of that check. It becomes the refusal once no open round can have the change."""
+    sent_percent: int = 0
+    holder_count: int = 0
+    """These two are the highest values that the staging of the replacement has reached."""
     is_running: bool = False
     refusal: ChangeRefusedError | None = None
 
@@ -74,6 +81,7 @@ class Changes:
         self._components = components
         self._context = context = components.context
         context.messenger.serve(PrepareChange, partial(serve_preparation, components), slot_count=4)
+        self.staging = ModelStaging(context, components.links, components.disseminator)
         self._attempts: dict[SignedChange, _Attempt] = {}
         self._changed = Signal(context.ledger_changed, components.follower.heartbeat_received)
         self._ended = Signal(context.ledger_changed)
@@ -128,9 +136,12 @@ class Changes:
             if not attempt.is_running and not attempt.refusal:
                 attempt.is_running = True
                 context.tasks.spawn(self._run_attempt(change, attempt, skips_drain))
-            if self._lacks_model(attempt) and not attempt.refusal:
-                return ChangeView("pending", waiting_for=UPLOAD_STEP)
-            await self._ended.wait_until(lambda: self._is_decided(change) or attempt.refusal, timeout)
+            if attempt.replacement:
+                self.staging.extend_source(attempt.replacement.sha256, attempt.expiry_time)
+            await self._ended.wait_until(
+                lambda: self._is_decided(change) or attempt.refusal or attempt.waiting_for == UPLOAD_STEP,
+                timeout,
+            )
             if not self._is_decided(change):
                 if refusal := attempt.refusal:
                     self._attempts.pop(signed, None)
@@ -139,26 +150,49 @@ class Changes:
         return ChangeView("committed", self._find_round(signed, change))
 
     def check_model_size(self, size: int | None) -> None:
-        if not any(item.replacement and item.replacement.size == size for item in self._attempts.values()):
-            raise UnavailableError(f"no pending change has a model of {size} bytes; submit the change first")
+        if all(replacement.size != size for replacement, _ in self._list_awaited_uploads()):
+            raise UnavailableError(f"no change waits for a model of {size} bytes; submit the change first")
+
+    def _list_awaited_uploads(self) -> list[tuple[Replacement, _Attempt]]:
+        attempts = self._attempts.values()
+        return [
+            (item.replacement, item)
+            for item in attempts
+            if item.replacement and item.waiting_for == UPLOAD_STEP
+        ]
 
     async def add_model(self, model: Buffer) -> None:
-        """Keep the model of a submitted Replacement in memory, for as long as its change is offered."""
+        """Stage the model of a change that waits for UPLOAD_STEP, for as long as a client polls for it."""
         manifest = await self._context.disk.run(partial(ModelManifest.from_model, model))
-        if not any(
-            item.replacement and item.replacement.sha256 == manifest.sha256
-            for item in self._attempts.values()
-        ):
-            raise UnavailableError(f"no pending change has the model with SHA-256 {manifest.sha256.hex()}")
-        self._components.disseminator.offered = ModelBuffer(manifest, model)
+        uploads = self._list_awaited_uploads()
+        attempts = [attempt for replacement, attempt in uploads if replacement.sha256 == manifest.sha256]
+        if not attempts or self.staging.find_rival_source(manifest.sha256) is not None:
+            raise UnavailableError(f"no change waits for the model with SHA-256 {manifest.sha256.hex()}")
+        for attempt in attempts:
+            attempt.waiting_for = STAGING_STEP
+        expiry_time = get_time() + self._context.settings.failure_timeout
+        self.staging.start_source(ModelBuffer(manifest, model), expiry_time)
 
     def _find_model(self, attempt: _Attempt) -> ModelManifest | None:
-        offered, replacement = self._components.disseminator.offered, attempt.replacement
-        is_offered = offered and replacement and offered.manifest.sha256 == replacement.sha256
-        return offered.manifest if offered and is_offered else None
+        return self.staging.find_own_manifest(attempt.replacement.sha256) if attempt.replacement else None
 
-    def _lacks_model(self, attempt: _Attempt) -> bool:
-        return attempt.replacement is not None and self._find_model(attempt) is None
+    def _describe_staging(self, attempt: _Attempt) -> str | None:
+        """Return what the model of attempt waits for, or None if it has none, or a quorum has staged it."""
+        roster = self._context.roster
+        if attempt.replacement is None:
+            return None
+        if (source := self.staging.find_rival_source(attempt.replacement.sha256)) is not None:
+            return f"another `model set`, through {roster.get_name(source)}"
+        if (manifest := self._find_model(attempt)) is None:
+            return UPLOAD_STEP
+        if (holder_count := self.staging.count_holders()) >= roster.quorum_size:
+            return None
+        attempt.sent_percent = max(attempt.sent_percent, int(100 * self.staging.measure_sent_share(manifest)))
+        attempt.holder_count = max(attempt.holder_count, holder_count)
+        return (
+            f"{STAGING_STEP}: {attempt.sent_percent}% sent, "
+            f"and {attempt.holder_count} of {roster.quorum_size} members have it"
+        )
 
     def _is_decided(self, change: Change) -> bool:
         ledger = self._context.ledger
@@ -190,8 +224,6 @@ class Changes:
         is_uncommitted = ledger.roster.version == change.base_version and change != self._removal
         if attempt.offered_round <= ledger.round and is_uncommitted:
             await drain.cancel()
-        if self._find_model(attempt):
-            self._components.disseminator.offered = None
         attempt.refusal, attempt.is_running = refusal, False
         self._ended.notify()
 
@@ -206,7 +238,7 @@ class Changes:
                     attempt.waiting_for = self._explain_stall(
                         f"a coordinator with a quorum of {context.roster.quorum_size} peers"
                     )
-                elif not self._lacks_model(attempt):
+                else:
                     await self._offer_once(heartbeat, roster, attempt, drain)
             ballot = heartbeat and heartbeat.ballot
             await self._changed.wait_until(
@@ -237,19 +269,27 @@ class Changes:
     ) -> None:
         if attempt.is_inherited:
             attempt.is_inherited, attempt.offered_round = False, self._components.catch_up.highest_round + 1
-        if attempt.offered_round < 0 and not attempt.has_checked_members:
-            if roster.settings.heartbeat_interval < self._context.roster.settings.heartbeat_interval:
-                await self._check_round_trips(attempt.signed, roster)
-            if attempt.replacement and attempt.replacement.size > self._components.layout.model_size:
-                await self._check_disk_space(attempt.signed, attempt.replacement, roster)
-            await self._check_dialable_members(roster)
+        if not attempt.has_checked_members:
+            try:
+                await self._check_members(attempt, roster)
+            except ChangeRefusedError as error:
+                attempt.member_refusal = error
             attempt.has_checked_members = True  # heartbeat may be several rounds old by now.
+        if attempt.member_refusal:
+            if attempt.offered_round <= self._context.ledger.round:
+                raise attempt.member_refusal
+            attempt.waiting_for = f"round {heartbeat.round}, whose coordinator may already have the change"
+            return
         if len(attempt.staged_rounds) >= MAX_STAGING_COUNT and heartbeat.round > attempt.offered_round:
             if attempt.offered_round <= self._context.ledger.round:
                 raise ChangeRefusedError(
                     f"no majority of the new roster stored the model of round {max(attempt.staged_rounds)}, "
                     "although one answers; start more members, or repair those that `hubfleet status` names"
                 )
+            return
+        if attempt.accepted_ballot != heartbeat.ballot and (remaining := self._describe_staging(attempt)):
+            attempt.waiting_for = remaining
+            self._ended.notify()  # For UPLOAD_STEP.
             return
         if drain.is_needed(heartbeat.round):
             if not await self._call_coordinator(heartbeat, roster, attempt, is_probe=True):
@@ -276,6 +316,15 @@ class Changes:
                 if is_staged and latest.candidate and latest.ballot == attempt.accepted_ballot:
                     attempt.staged_rounds.add(latest.round)
             attempt.waiting_for = f"round {heartbeat.round} to {step}"
+
+    async def _check_members(self, attempt: _Attempt, roster: Roster) -> None:
+        """Raise ChangeRefusedError if the fleet could not run under the change. It checks what that makes harder."""
+        if roster.settings.heartbeat_interval < self._context.roster.settings.heartbeat_interval:
+            await self._check_round_trips(attempt.signed, roster)
+        replacement = None if self._find_model(attempt) else attempt.replacement  # A staged one has passed.
+        if replacement and replacement.size > self._components.layout.model_size:
+            await self._check_disk_space(attempt.signed, replacement, roster)
+        await self._check_dialable_members(roster)
 
     async def _check_round_trips(self, signed: SignedChange, roster: Roster) -> None:
         """Every timeout follows heartbeat_interval, so below the round-trip time no change could correct it."""

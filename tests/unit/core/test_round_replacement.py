@@ -5,6 +5,7 @@ import msgspec
 from hubfleet.aggregation.reduction import RoundInputs
 from hubfleet.coordinator.round import Phase
 from hubfleet.ledger.record import ModelManifest
+from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
 from hubfleet.overlay.plan import CandidateResult
 from tests.unit.core.round_script import RESULT, USUAL_FLAGS, RoundScript
 
@@ -34,3 +35,11 @@ def test_reports_of_a_dropped_replacement_do_not_count_for_an_earlier_candidate_
     assert script.record is None
     script.report_candidate({RESULT: [0, 1, 2, 3]})
     assert (script.record.body.model, len(script.record.body.batches)) == (RESULT.model, 7)
+
+
+def test_replacement_that_spreads_slowly_is_dropped_within_the_commit_interval():
+    script = RoundScript()
+    script.propose_replacement(MANIFEST, source=5)
+    script.report_candidate({REPLACED: [5]}, is_advancing=True)
+    script.run_for(COMMIT_INTERVAL_SECONDS, until=lambda: script.heartbeat.candidate is None)
+    assert COMMIT_INTERVAL_SECONDS - 30 < script.now < COMMIT_INTERVAL_SECONDS
