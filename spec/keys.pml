@@ -119,7 +119,9 @@ inline submit_update() {
   choose(key, known.window_start, known.round);
   possible_keys = known.settled | pending | listed | BIT(key) | BELOW(incarnation_round_count);
   is_allowed = !has(get_closed(known) | pending, key) && size(pending & ~unreadable) < MAX_PENDING_COUNT &&
-               (count_above(possible_keys, key) <= MAX_LATER_COUNT || MUTATION == NO_LIMIT_FOR_NEW_KEY);
+               (count_above(possible_keys, key) <= MAX_LATER_COUNT || MUTATION == NO_LIMIT_FOR_NEW_KEY ||
+                /* Every member has answered, and has listed the later keys that it holds or knows as settled. */
+                (key < incarnation_round_count && count_above(sent | listed, key) <= MAX_LATER_COUNT));
   for (index : 0 .. ROUND_COUNT - 1) {
     if
     :: index < key && has(pending & ~unreadable, index) && count_above(possible_keys, index) > MAX_LATER_COUNT &&

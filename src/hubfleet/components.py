@@ -140,7 +140,7 @@ class PeerComponents:
             list_pending_rounds=lambda: [entry.manifest.base_round for entry in self.replicator.list_own()],
         )
 
-        self.locator = locator = ReplicaLocator(context, routes, vector_store, self.history)
+        self.locator = locator = ReplicaLocator(context, routes, vector_store, self.history, follower)
         self.replica_repair = ReplicaRepair(context, routes, vector_store, replica_client, locator)
         self.drain = UpdateDrain(
             context,

@@ -355,3 +355,42 @@ def test_update_that_was_reported_as_lost_is_not_acknowledged_after_the_deletion
 
         with pytest.raises(InvalidUpdateError, match="over 15 later updates"):
             submit_update(simulation, owner, base_round)
+
+
+@pytest.mark.parametrize("max_staleness", [2, 288])
+def test_wiped_owner_accepts_the_repeated_request_of_an_old_deferred_update(monkeypatch, max_staleness):
+    settings = msgspec.structs.replace(SETTINGS, max_staleness=max_staleness)
+    with run_fleet(2, 3, 2, settings=settings, training_time=0.5, is_audited=False) as simulation:
+        monkeypatch.setattr(BatchAdmission, "add", lambda self, manifest: [])
+        simulation.workload.is_submitting = False
+        owner, replica, update_id = defer_update_on_pair(simulation)
+        base_round = parse_update_key(update_id)[1]
+        run_rounds(simulation, 20)
+        replace_store(simulation, owner)
+
+        with pytest.raises(UnavailableError, match="cannot rule out that another member still holds one"):
+            submit_update(simulation, owner, base_round)
+        replica.start()
+        run_rounds(simulation, 2)
+        assert get_state(simulation, update_id).state == "deferred"
+        assert submit_update(simulation, owner, base_round) == update_id
+
+        assert owner.disk.files.read_durable(store.get_update_path(update_id))
+        monkeypatch.undo()
+        wait_for_state(simulation, update_id, "committed")
+
+
+def test_wiped_owner_takes_a_lost_update_again_after_more_than_fifteen_rounds():
+    settings = msgspec.structs.replace(SETTINGS, max_staleness=288)
+    with run_fleet(2, 3, 2, settings=settings, training_time=0.5, is_audited=False) as simulation:
+        simulation.workload.is_submitting = False
+        *pair, update_id = defer_update_on_pair(simulation)
+        run_rounds(simulation, 20)
+        for host in pair:
+            replace_store(simulation, host)
+        run_rounds(simulation, 2)
+        assert get_state(simulation, update_id).is_lost
+
+        assert submit_update(simulation, pair[0], parse_update_key(update_id)[1]) == update_id
+
+        wait_for_state(simulation, update_id, "committed")

@@ -1,6 +1,7 @@
 """With --acknowledgement remote, the two copies of an update are in different sites."""
 
 import contextlib
+from dataclasses import replace
 
 import msgspec
 import pytest
@@ -24,11 +25,19 @@ REMOTE, SITE = Acknowledgement.REMOTE, Acknowledgement.SITE
 
 @contextlib.contextmanager
 def run_fleet(
-    acknowledgement=REMOTE, site_sizes=(3, 3, 3), hub_count=None, model_bytes=8e6, wait_seconds=45.0
+    acknowledgement=REMOTE,
+    site_sizes=(3, 3, 3),
+    hub_count=None,
+    model_bytes=8e6,
+    wait_seconds=45.0,
+    outbound_only_indexes=(),
 ):
     """Yield a fleet whose updates of base round 1 are acknowledged, minutes before round 2 opens."""
+    sites = Site(site_sizes[0], 10.0, 100.0), *(Site(size, 1000.0, 1000.0) for size in site_sizes[1:])
     config = create_config(
-        (Site(site_sizes[0], 10.0, 100.0), *(Site(size, 1000.0, 1000.0) for size in site_sizes[1:])),
+        tuple(
+            replace(site, is_outbound_only=index in outbound_only_indexes) for index, site in enumerate(sites)
+        ),
         settings=Settings(acknowledgement=acknowledgement, hub_count=hub_count),
         training_time=3.0,
         chunk_count=20,
@@ -137,6 +146,24 @@ def test_owner_in_a_cut_off_site_gets_a_second_disk_there_in_time(site_sizes):
             timeout,
             "the second disks",
         )
+
+
+@pytest.mark.parametrize("site_sizes", [(3, 3, 3), (5, 3, 2, 1, 1), (4, 2, 2, 2, 2)])
+@pytest.mark.parametrize("outbound_only_indexes", [(), (0,), (1, 2)])
+@pytest.mark.parametrize("heartbeat_count", [0, 0.5])
+def test_owner_gets_a_second_disk_within_the_promised_time_while_requests_time_out_in_turn(
+    site_sizes, outbound_only_indexes, heartbeat_count
+):
+    """All but one peer of the site are cut off from every other member."""
+    with run_fleet(site_sizes=site_sizes, outbound_only_indexes=outbound_only_indexes) as simulation:
+        side, heartbeat_interval = simulation.hosts[1 : site_sizes[0]], simulation.settings.heartbeat_interval
+        update_ids = [find_update(simulation, owner) for owner in side]
+        simulation.run_for(heartbeat_count * heartbeat_interval)
+
+        simulation.partition(side, simulation.list_other_hosts(side))
+        simulation.run_for(7.5 * heartbeat_interval)
+
+        assert all(len(list_replicas(side, update_id)) > 1 for update_id in update_ids)
 
 
 def test_cut_off_site_acknowledges_only_after_its_link_returns():

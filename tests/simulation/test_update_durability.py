@@ -6,6 +6,7 @@ import errno
 import pytest
 
 from hubfleet.aggregation import routes
+from hubfleet.ledger.record import parse_update_key
 from hubfleet.ledger.roster import Settings
 from simulator import FleetConfig, Simulation, Site, store
 from simulator.large_fleet import scale_flow_control
@@ -141,15 +142,33 @@ def test_update_of_a_destroyed_site_is_reported_as_lost(is_removed, monkeypatch)
             commit_change(simulation, via, removed=site, abandoned_update_owners=(0, 1, 2))
         else:
             simulation.start_all()
-        simulation.run_for(
-            700.0
-        )  # The hubs keep the first chunks of the site's batch for one commit interval.
+        simulation.run_for(30.0)
+        key = parse_update_key(update_id)
+        entries = [host.peer.components.vector_store.entries for host in simulation.hosts[3:]]
+        assert is_removed or any(key in entry.manifest.keys for item in entries for entry in item.values())
         assert get_state() == ("deferred", [], True)
 
         for host in simulation.list_other_hosts([via]):
             host.pause()
             assert not get_state()[2]
             host.resume()
+
+
+def test_update_of_a_destroyed_site_is_not_reported_as_lost_while_the_hubs_have_its_whole_batch():
+    with run_fleet() as simulation:
+        site, via = simulation.hosts[:3], simulation.hosts[-1]
+        update_id = find_update(simulation, site[0])
+        simulation.run_for(120.0)
+        for host in site:
+            host.wipe_disk()
+        simulation.workload.is_submitting = False
+        simulation.start_all()
+        simulation.run_for(30.0)
+
+        view = simulation.call_peer(via, lambda peer: peer.get_update(update_id))
+
+        assert (view.state, view.holders, view.is_lost) == ("deferred", [], False)
+        assert site[0].name in wait_for_updates(simulation, 1, 300, site[:1])
 
 
 def test_update_with_an_unreadable_copy_is_not_reported_as_lost():

@@ -12,7 +12,7 @@ from hubfleet.aggregation.vector_store import Entry, VectorKind
 from hubfleet.aggregation.weighted_sum import WeightedSum
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
-from hubfleet.ledger.record import UpdateKey
+from hubfleet.ledger.record import RoundNumber, UpdateKey
 from hubfleet.ledger.roster import PeerId
 from hubfleet.overlay.failure_detector import FailureDetector
 from hubfleet.overlay.plan import CurrentPlan
@@ -26,6 +26,7 @@ logger = logging.getLogger(__name__)
 
 class GetReplicaState(Message, frozen=True):
     update_id: str
+    lists_later_rounds: bool = False
 
 
 class ReplicaState(Message, frozen=True):
@@ -35,7 +36,11 @@ class ReplicaState(Message, frozen=True):
     other_replica: PeerId | None = None
     """The peer that the answering peer last knew to have another copy."""
     has_data: bool = False
-    """Without has_copy: the answering peer has an unreadable or partial copy, or a sum that contains the update."""
+    """Without has_copy: the answering peer has an unreadable or unsynced copy, or a whole sum with the update."""
+    shard_chunks: bytes = b""
+    """The bitmap of the chunks that it holds as shards of such a sum."""
+    later_rounds: tuple[RoundNumber, ...] = ()
+    """With lists_later_rounds: the owner's higher base rounds that it holds, or knows to be settled."""
 
 
 class ReplicaClient:

@@ -104,6 +104,10 @@ class Routes:
         """Return the peers of this site that are known to be reachable now, in a stable order."""
         return sorted(filter(self._context.is_in_site, self._links.get_peer_ids()))
 
+    def list_remote_neighbours(self) -> list[int]:
+        """Return the linked peers of other sites, in a stable order."""
+        return sorted({channel.peer_id for channel in self._links.list_remote()})
+
     def may_hold_other_copy(self, peer_id: int) -> bool:
         """Return whether Settings.acknowledgement lets an update on this peer have its other copy on peer_id."""
         return not (self._context.settings.has_remote_acknowledgement and self._context.is_in_site(peer_id))
@@ -136,7 +140,13 @@ class Routes:
                 shuffle_peers(fast, mix_seed(base_round, context.peer_id))[:REMOTE_REPLICA_COUNT]
                 + remote_replicas
             )
-        replicas = self.get_tree(base_round).list_replicas(skipped) + remote_replicas + neighbours
+        # A link shows that a peer of this site has returned since the liveness check, and it needs no uplink.
+        returned = [
+            item for item in self.list_site_neighbours() if item in skipped and item not in self._suspects
+        ]
+        relays = self.get_tree(base_round).list_replicas(skipped)
+        skipped.difference_update(returned)
+        replicas = relays + returned + remote_replicas + neighbours
         if context.settings.has_remote_acknowledgement:  # The hubs and all neighbours may be in this site.
             neighbours += self.list_standby_groups(context.peer_id, base_round)[2]
             replicas = remote_replicas + neighbours

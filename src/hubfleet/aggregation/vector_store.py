@@ -133,8 +133,13 @@ class VectorStore:
         return [name for name in self._unloaded_names if parse_update_key(name) == key]
 
     def has_data(self, key: UpdateKey) -> bool:
-        """Return whether any file holds an update of key: whole or partial, alone or in a sum, or unreadable."""
-        is_in_entry = any(key in entry.manifest.keys for entry in self.entries.values())
+        """Return whether an update of key can leave this peer without a sender: alone, in a sum, or once readable."""
+        is_in_entry = any(
+            key in entry.manifest.keys
+            and not entry.is_shard
+            and (entry.has_all_chunks or self.is_own_update(entry))
+            for entry in self.entries.values()
+        )
         return is_in_entry or any(
             parse_update_key(name) == key and not is_damaged
             for name, is_damaged in self._unloaded_names.items()

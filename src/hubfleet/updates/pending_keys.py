@@ -3,6 +3,7 @@
 Only later keys of the same owner close a key (ledger/settled_lists.py), so the owner limits those. Its state file
 lists each key before the acknowledgement, so neither a power loss nor a deleted update file makes it forget one. After
 a wipe or a restore, every round up to that of its incarnation counts as a key: the earlier stores had no higher one.
+An update that is too old by this count may repeat one that the peer has forgotten, so the members are asked about it.
 
 An update that this peer cannot read holds up its later ones only while a peer confirms a copy.
 Once no store of this peer can take it again, it is settled as lost if every member confirms that it has no data. If
@@ -18,7 +19,7 @@ from hubfleet.consensus.registry import get_incarnation_round
 from hubfleet.consensus.state import DurableState
 from hubfleet.context import PeerContext
 from hubfleet.errors import InvalidUpdateError, UnavailableError
-from hubfleet.ledger.record import Digest, RoundNumber
+from hubfleet.ledger.record import Digest, RoundNumber, Update
 from hubfleet.ledger.settled_lists import LIST_LENGTH
 from hubfleet.store.round_store import compute_disk_timeout
 from hubfleet.transport.channel import Message
@@ -66,16 +67,18 @@ class PendingKeys:
         held_rounds = {entry.manifest.base_round for entry in self._replicator.list_own()}
         return held_rounds.union(self._list_unreadable_updates())
 
-    def _list_later_rounds(self, base_round: int, own_rounds: Iterable[int]) -> set[int]:
-        """Return the rounds above base_round whose keys are in own_rounds, settled, or possibly of an earlier store."""
+    def _get_last_unknown_round(self) -> int:
+        """Return the highest base round that an earlier store of this peer may have taken, or -1."""
         ledger, incarnation = self._context.ledger, self._state.incarnation
         # A recovery may have abandoned the round of the incarnation.
-        last_unknown_round = min(
-            ledger.round, ledger.round if incarnation is None else get_incarnation_round(incarnation)
-        )
+        return min(ledger.round, ledger.round if incarnation is None else get_incarnation_round(incarnation))
+
+    def _list_later_rounds(self, base_round: int, own_rounds: Iterable[int]) -> set[int]:
+        """Return the rounds above base_round whose keys are in own_rounds, settled, or possibly of an earlier store."""
+        ledger = self._context.ledger
         return {
             *ledger.settled.list_later_base_rounds((self._context.peer_id, base_round)),
-            *range(base_round + 1, last_unknown_round + 1),
+            *range(base_round + 1, self._get_last_unknown_round() + 1),
             *(item for item in own_rounds if base_round < item <= ledger.round),
         }
 
@@ -84,11 +87,12 @@ class PendingKeys:
         return len(self._list_later_rounds(base_round, own_rounds))
 
     def _is_refusal_permanent(self, base_round: int) -> bool:
-        """Return whether check_new_key refuses base_round even after a restart that loses all update files."""
-        state = self._state
+        """Return whether this peer refuses base_round without a replica, even after it loses all update files."""
+        state, key = self._state, (self._context.peer_id, base_round)
         saved_rounds = filter(state.has_saved_base_round, state.own_base_rounds)
         return (
             state.incarnation is not None
+            and len(set(self._context.ledger.settled.list_later_base_rounds(key))) > MAX_LATER_COUNT
             and len(self._list_later_rounds(base_round, saved_rounds)) > MAX_LATER_COUNT
             and state.saved is not None
             and state.saved.acceptor.round - 1 - base_round > MAX_LATER_COUNT
@@ -108,10 +112,36 @@ class PendingKeys:
                 f"this peer's state file does not list base round {base_round} yet; a retry is safe"
             )
 
-    def check_new_key(self, base_round: int) -> None:
-        """Raise InvalidUpdateError or UnavailableError unless this peer can take an update of an open key."""
+    async def confirm_repetition(self, update: Update) -> bool:
+        """Return whether to take an update that is too old to be new, since this peer may have lost its file.
+
+        That needs a replica, or the real number of later keys. Raises UnavailableError if the members show neither.
+        """
+        base_round, settled = update.base_round, self._context.ledger.settled
+        is_in_window = base_round >= settled.oldest_base_round
+        if (
+            not settled.is_open(update.key)
+            or (base_round > self._get_last_unknown_round() and base_round not in self._state.own_base_rounds)
+            or base_round in self._list_pending_rounds()
+            or (is_in_window and self._count_later_keys(base_round) <= MAX_LATER_COUNT)
+        ):
+            return False
+        replicas, is_lost, later_rounds = await self._locator.find_replicas(update.id, update.key, True)
+        if not (replicas or is_lost) and self._context.ledger.settled.is_open(update.key):
+            raise UnavailableError(
+                f"base round {base_round} is too old for a new update, and this peer cannot rule out that "
+                "another member still holds one for it; a retry is safe"
+            )
+        later_rounds.update(item for item in self._state.own_base_rounds if item > base_round)
+        return bool(replicas) or (is_in_window and len(later_rounds) <= MAX_LATER_COUNT)
+
+    def check_new_key(self, base_round: int, is_repetition: bool) -> None:
+        """Raise InvalidUpdateError or UnavailableError unless this peer can take an update of an open key.
+
+        is_repetition is the result of confirm_repetition.
+        """
         pending_rounds, held_count = self._list_pending_rounds(), len(self._replicator.list_own())
-        is_over_limit = self._count_later_keys(base_round) > MAX_LATER_COUNT
+        is_over_limit = not is_repetition and self._count_later_keys(base_round) > MAX_LATER_COUNT
         if is_over_limit and base_round in self._list_unreadable_updates():
             raise UnavailableError(  # A record that rejects it as lost may have been proposed.
                 f"this peer cannot read its update for base round {base_round}, which has over {MAX_LATER_COUNT} "
@@ -119,7 +149,8 @@ class PendingKeys:
             )
         if base_round in pending_rounds:
             return
-        if base_round < (oldest_round := self._context.ledger.settled.oldest_base_round):
+        oldest_round = self._context.ledger.settled.oldest_base_round
+        if base_round < oldest_round and not is_repetition:
             raise InvalidUpdateError(
                 f"base_round {base_round} has expired: max_staleness allows new updates from {oldest_round} on"
             )
@@ -131,7 +162,7 @@ class PendingKeys:
         if is_over_limit:
             raise InvalidUpdateError(
                 f"base_round {base_round} has expired: this peer has over {MAX_LATER_COUNT} later updates, "
-                "counting one for each round before its store was wiped or copied; train on the latest model"
+                "counting any from before its store was wiped or copied; train on the latest model"
             )
         if held_count >= MAX_PENDING_COUNT:
             raise UnavailableError(
@@ -162,7 +193,7 @@ class PendingKeys:
         """Return whether a peer confirms a copy. Report the update to the coordinator if it is lost."""
         context, follower = self._context, self._follower
         may_report = self._is_refusal_permanent(base_round)  # No resubmission can overlap the search.
-        replicas, is_lost = await self._locator.find_replicas(update_id, (context.peer_id, base_round))
+        replicas, is_lost, _ = await self._locator.find_replicas(update_id, (context.peer_id, base_round))
         if is_lost and may_report:
             request = ReportLostUpdate(base_round, bytes.fromhex(update_id.rpartition("-")[2]))
             await follower.heartbeat_received.wait_until(lambda: follower.live_heartbeat)

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import math
+from contextlib import suppress
 from functools import partial
 
 import msgspec
@@ -17,6 +18,9 @@ from hubfleet.context import PeerContext
 from hubfleet.overlay.plan import CurrentPlan
 from hubfleet.runtime.tasks import Signal, get_time, run_until_first
 from hubfleet.updates.replica_locator import FAN_OUT_HEARTBEATS
+
+SINGLE_COPY_HEARTBEATS = 6
+"""From the last confirmation of a copy. Promise P3 allows 7.5 from its loss."""
 
 
 class UpdateReplicator:
@@ -93,6 +97,10 @@ class UpdateReplicator:
             await self._current_plan.changed.wait_until(
                 lambda: self._current_plan.plan, context.heartbeat_interval
             )
+        await run_until_first(self._search_replicas(entry), self._limit_single_copy_time(entry))
+
+    async def _search_replicas(self, entry: Entry) -> None:
+        context = self._context
         for attempt in itertools.count():
             while entry.is_unreadable:
                 await asyncio.sleep(context.heartbeat_interval)
@@ -109,15 +117,41 @@ class UpdateReplicator:
                 is_kept = await self._keep_copy_on(entry, [hubs[attempt % len(hubs)]], may_forward=True)
             if not is_kept and have_all_failed and context.settings.has_remote_acknowledgement:
                 # This site may be a quorum by itself. A copy on a relay acknowledges nothing, but reaches the hubs.
-                relays = self._routes.list_site_neighbours()
-                while relays and not await self._keep_copy_on(entry, relays):
-                    del relays[0]  # Its suspicion would end during the next search for another site.
+                await self._copy_to_first(entry, self._routes.list_site_neighbours())
             if not is_kept:
                 await asyncio.sleep(
                     context.heartbeat_interval / (4 if have_all_failed or not replicas else 100)
                 )
             elif entry.pending_rewrite:  # ReplicaRepair makes a further copy once the offers have stopped.
                 await asyncio.sleep(context.settings.failure_timeout + context.heartbeat_interval)
+
+    async def _limit_single_copy_time(self, entry: Entry) -> None:
+        """Copy an acknowledged update to a linked peer, however many timeouts the search for another site takes."""
+        context, start_time = self._context, get_time()
+        while True:
+            await asyncio.sleep(start_time + SINGLE_COPY_HEARTBEATS * context.heartbeat_interval - get_time())
+            if self.get_progress_time(entry) > start_time:
+                start_time = self.get_progress_time(entry)
+                continue
+            may_be_acknowledged = entry in self.replicas or entry.is_loaded
+            if (
+                context.settings.has_remote_acknowledgement
+                and may_be_acknowledged
+                and not entry.is_unreadable
+            ):
+                is_uplink_busy = context.messenger.list_receiving_peers(start_time)
+                others = [] if is_uplink_busy else self._routes.list_remote_neighbours()
+                await self._copy_to_first(entry, self._routes.list_site_neighbours() + others)
+            start_time = get_time()
+
+    async def _copy_to_first(self, entry: Entry, peer_ids: list[int]) -> None:
+        """No offers follow, so this copy acknowledges nothing."""
+        for index in range(len(peer_ids)):
+            with suppress(OSError):
+                entry.other_replica, _ = await self._replica_client.copy_vector(
+                    WeightedSum.from_entries([entry]), VectorKind.UPDATE, peer_ids[index:]
+                )
+                return
 
     def _list_other_hubs(self) -> list[int]:
         plan = self._current_plan.plan
@@ -153,6 +187,7 @@ class UpdateReplicator:
         """Repeat the offer for as long as one of replicas confirms it. Return whether it ever did."""
 
         def on_delivered(replica: int) -> None:
+            self._transfers.copy_progress_times[entry] = get_time()
             if entry not in self._confirmed_times:
                 self.replicas[entry], self._confirmed_times[entry] = replica, get_time()
                 entry.other_replica = replica

@@ -73,11 +73,12 @@ class Updates:
             partial(vector_store.codec.encode_update, key, sample_count, vector, metrics, step_ratio)
         )
         update = manifest.updates[0]
+        is_repetition = await self._pending_keys.confirm_repetition(update)
         if context.ledger.settled.is_open(update.key):
-            self._check_pending(update)
+            self._check_pending(update, is_repetition)
             await self._pending_keys.save_key(base_round)
         if context.ledger.settled.is_open(update.key):
-            self._check_pending(update)  # Another submission may have passed during the wait.
+            self._check_pending(update, is_repetition)  # Another submission may have passed during the wait.
             entry = vector_store.open_entry(manifest, VectorKind.UPDATE)
             try:
                 await vector_store.write(entry, entry.chunk_layout.blocks, chunks, digests)
@@ -107,7 +108,7 @@ class Updates:
         is_alone = len(context.site_peer_ids) == 1
         return choose_site_step_ratio(context.ledger, 1, [sample_count]) if is_alone else UPDATE_STEP_RATIO
 
-    def _check_pending(self, update: Update) -> None:
+    def _check_pending(self, update: Update, is_repetition: bool) -> None:
         """Raise unless update repeats a pending update, or this peer can take a new one."""
         pending = {
             entry.manifest.base_round: entry.manifest.updates[0] for entry in self._replicator.list_own()
@@ -116,7 +117,7 @@ class Updates:
         if has_other_file or pending.get(update.base_round, update) != update:
             raise ConflictError(f"another update for base round {update.base_round} is already pending")
         self._check_drain(is_new=update.base_round not in pending)
-        self._pending_keys.check_new_key(update.base_round)
+        self._pending_keys.check_new_key(update.base_round, is_repetition)
 
     def _check_drain(self, is_new: bool) -> None:
         if self._drain.may_be_locked_out or (is_new and self._drain.is_active):
@@ -150,7 +151,7 @@ class Updates:
         if key is None or key[0] not in ledger.roster.all_by_id:
             raise NotFoundError("no update can have this id")
         if ledger.settled.is_open(key):
-            replica_ids, is_lost = await self._locator.find_replicas(update_id, key)
+            replica_ids, is_lost, _ = await self._locator.find_replicas(update_id, key)
             if self._context.ledger.settled.is_open(key):
                 replicas = self._context.roster.list_names(replica_ids)
                 return UpdateView(self._context.ledger.round, "deferred", holders=replicas, is_lost=is_lost)
