@@ -10,6 +10,8 @@ DURATIONS_PATH = Path(__file__).with_name("durations.txt")
 # OpenBLAS starts one thread per core when numpy is imported, and each busy-waits for 2**28 cycles by default.
 # This sets 2**4 cycles, and leaves the thread count to the product.
 os.environ.setdefault("OPENBLAS_THREAD_TIMEOUT", "4")
+# Flower must contact no other host.
+os.environ.update(FLWR_TELEMETRY_ENABLED="0", FLWR_DISABLE_UPDATE_CHECK="1")
 
 
 def read_durations():

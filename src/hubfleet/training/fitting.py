@@ -25,6 +25,10 @@ class TrainerError(Exception):
     """The trainer failed and has been discarded. The executor creates a new one for the next fit."""
 
 
+class RoundFailedError(InvalidUpdateError):
+    """An adapter has no update for this round. Its trainer stays, with the state that it holds."""
+
+
 @dataclass(frozen=True)
 class LocalUpdate:
     vector: Buffer
@@ -44,7 +48,7 @@ class Executor(Protocol):
         """Create the trainer, unless it exists. Raises TrainerError, also if it has ended since the last call."""
 
     async def fit(self, model: Buffer, context: FitContext) -> LocalUpdate | None:
-        """Return None if the trainer has no new data. Raises TrainerError."""
+        """Return None if the trainer has no new data. Raises TrainerError or RoundFailedError."""
 
     async def stop(self) -> None:
         """Discard the trainer."""

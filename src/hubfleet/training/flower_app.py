@@ -1,185 +1,256 @@
 """Runs a Flower ClientApp, of the Message API or with a client_fn, as a Trainer.
 
-The ServerApp of its pyproject.toml has round 0 and the configs of the messages. So it runs until its strategy starts.
+The ServerApp of its pyproject.toml supplies round 0 and the messages, as flower_schedule.py describes.
 """
 
-import inspect
+import contextlib
+import dataclasses
+import functools
 import math
 import pkgutil
 import time
 import tomllib
-from collections.abc import Mapping
+import traceback
+from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Any
-from unittest import mock
 
 from flwr import app as flower
-from flwr.common import EvaluateIns, FitIns, GetParametersIns, ndarrays_to_parameters, parameters_to_ndarrays
+from flwr.common import Code, GetParametersIns, ndarrays_to_parameters, parameters_to_ndarrays
 from flwr.common.config import flatten_dict
 from flwr.compat.common import recorddict_compat as compat
-from flwr.serverapp.strategy import FedAvg, Strategy
 
 from hubfleet.errors import ConfigurationError
 from hubfleet.model.header import Array
+from hubfleet.training.fitting import RoundFailedError, describe_error
 from hubfleet.training.flower import FlowerTrainer
+from hubfleet.training.flower_schedule import (
+    MessageTemplate,
+    Schedule,
+    ServerRequest,
+    clip_update,
+    run_server_process,
+)
 from hubfleet.training.trainer import FitContext, FitResult, Weights
 
 PROJECT_PATH = Path("pyproject.toml")
 _TTL_SECONDS = 365 * 86400.0
+_START_CONTEXT = FitContext(0, "", "")
 
 
-class _StrategyStart(BaseException):
-    """Ends a ServerApp, which may catch Exception."""
-
-
-def _run_server_app(server_app: Any, context: flower.Context) -> dict[str, Any]:
-    """Return the strategy, with the arguments of its start method if it is one of the Message API."""
-    if not server_app._main:
-        server_fn = server_app._server_fn
-        return {"strategy": server_fn(context).strategy if server_fn else server_app._strategy}
+def _read_project(app: Any) -> tuple[str, dict[str, Any]]:
+    """Return the spec of the ServerApp, and the default run_config."""
+    path = PROJECT_PATH.absolute()
     try:
-        with mock.patch.object(Strategy, "start", autospec=True, side_effect=_StrategyStart) as start:
-            server_app(None, context)
-    except _StrategyStart:
-        args, kwargs = start.call_args
-        return {"strategy": args[0], **inspect.signature(Strategy.start).bind(*args, **kwargs).arguments}
-    raise ConfigurationError(f"the serverapp of {PROJECT_PATH} starts no strategy; remove that entry")
+        project = tomllib.loads(path.read_text("utf-8-sig")).get("tool", {}).get("flwr", {}).get("app", {})
+    except (OSError, ValueError) as error:
+        raise ConfigurationError(
+            f"a ClientApp needs its {PROJECT_PATH} in the working directory, and {path} cannot be read: {error}"
+        ) from None
+    components = project.get("components", {})
+    if "serverapp" not in components:
+        raise ConfigurationError(f"{path} has no serverapp in [tool.flwr.app.components]")
+    if "clientapp" in components and pkgutil.resolve_name(components["clientapp"]) is not app:
+        raise ConfigurationError(
+            f"{path} has the clientapp {components['clientapp']}, which is not the trainer"
+        )
+    return components["serverapp"], flatten_dict(project.get("config", {}))
 
 
 class FlowerAppTrainer:
     def __init__(self, app: Any, settings: Mapping[str, Any]) -> None:
-        """settings becomes the node_config."""
-        project = tomllib.loads(PROJECT_PATH.read_text("utf-8-sig")) if PROJECT_PATH.exists() else {}
-        self._project = project.get("tool", {}).get("flwr", {}).get("app", {})
-        self._app, self._settings = app, settings
-        self._state = flower.RecordDict()
-        self._server: tuple[dict[str, Any], dict[str, Any]] | None = None
-        """The latest run_config, and the result of _run_server_app for it."""
+        """settings becomes the node_config. Raises ConfigurationError if the app would not train as under Flower."""
+        server_spec, self._default_config = _read_project(app)
+        self._client = (_LegacyClient if app._call else _MessageClient)(app, settings)
+        self._request = ServerRequest(server_spec, {})
+        self._prepare_round(_START_CONTEXT)
 
-    def _create_client(self, context: FitContext) -> "_MessageClient | _LegacyClient":
-        run_config = flatten_dict(self._project.get("config", {})) | dict(context.config)
-        if self._server is None or self._server[0] != run_config:
-            spec = self._project.get("components", {}).get("serverapp")
-            server_context = flower.Context(0, 0, {}, flower.RecordDict(), dict(run_config))
-            self._server = (
-                run_config,
-                _run_server_app(pkgutil.resolve_name(spec), server_context) if spec else {},
-            )
-        node_config = {
-            "partition-id": context.peer_id,
-            "num-partitions": context.peer_id_count,
-            **self._settings,
-        }
-        app_context = flower.Context(0, context.peer_id, node_config, self._state, run_config)
-        return (_LegacyClient if self._app._call else _MessageClient)(self._app, app_context, self._server[1])
+    def _prepare_round(self, context: FitContext) -> None:
+        run_config, client = self._default_config | dict(context.config), self._client
+        client.set_context(context, run_config)
+        get_parameters = functools.cache(client.find_parameters)
+        request = dataclasses.replace(self._request, first_round=context.base_round)
+        if request.probed_rounds is None or repr(request.run_config) != repr(
+            run_config
+        ):  # 1 equals 1.0 and True.
+            request = ServerRequest(request.server_spec, run_config, None, context.base_round)
+            request = dataclasses.replace(request, probed_rounds=run_server_process(request, get_parameters))
+        elif {context.base_round, context.base_round + 1} <= client.schedule.rounds.keys():
+            return
+        client.set_schedule(run_server_process(request, get_parameters))
+        self._request = request
+
+    def check_fleet_model(self, tensor_names: Collection[str], context: FitContext | None) -> None:
+        """Raise ConfigurationError unless the app can train this model, with the config of context if given."""
+        if context:
+            self._prepare_round(context)
+        self._client.check_names(tensor_names)
 
     def get_initial_weights(self) -> Weights:
-        client = self._create_client(FitContext(0, "", ""))
-        return FlowerTrainer(client, names=client.names).get_initial_weights()
+        return FlowerTrainer(self._client, names=self._client.names).get_initial_weights()
 
     def fit(self, weights: Weights, context: FitContext) -> FitResult | None:
-        client = self._create_client(context)
-        if client.names is not None and set(client.names) != set(weights):
-            client.names = sorted(weights, key=lambda name: (len(name), name))  # A list has the keys 0, 1, 2.
-        try:
-            return FlowerTrainer(client, names=client.names).fit(weights, context)
-        finally:
-            self._state = client.context.state
+        self.check_fleet_model(weights, context)
+        self._client.schedule.initial_arrays = None  # Frees a copy of the model.
+        if error := self._client.schedule.rounds[context.base_round + 1].error:
+            raise RoundFailedError(f"the serverapp fails: {error}")
+        return FlowerTrainer(self._client, names=self._client.names).fit(weights, context)
 
 
 class _AppClient:
-    """The subclasses are NumPyClients that send the messages of Flower's FedAvg."""
+    """The subclasses are NumPyClients that send the scheduled messages. They read only server_round of a config."""
 
-    def __init__(self, app: Any, context: flower.Context, server: dict[str, Any]) -> None:
-        self.context, self._app, self._server = context, app, server
-        self._strategy = server.get("strategy") or FedAvg()
-        self.names = None if app._call else list(server.get("initial_arrays", ()))
+    schedule: Schedule
 
-    def _send(self, message_type: str, content: flower.RecordDict) -> flower.RecordDict:
-        metadata = flower.Metadata(
-            0, "", 0, self.context.node_id, "", "", time.time(), _TTL_SECONDS, message_type
+    def __init__(self, app: Any, settings: Mapping[str, Any]) -> None:
+        self._app, self._settings = app, settings
+        self._context = flower.Context(0, 0, {}, flower.RecordDict(), {})
+        self.names: list[str] | None = None
+
+    def set_context(self, context: FitContext, run_config: dict[str, Any]) -> None:
+        node_config = {"partition-id": context.peer_id, "num-partitions": context.peer_id_count}
+        self._context = flower.Context(
+            0, context.peer_id, {**node_config, **self._settings}, self._context.state, dict(run_config)
         )
-        reply = self._app(flower.Message(content=content, metadata=metadata), self.context)
-        if reply.has_error():
+
+    def set_schedule(self, schedule: Schedule) -> None:
+        self.schedule = schedule
+
+    def check_names(self, tensor_names: Collection[str]) -> None:
+        names = self.names or [f"parameter_{index}" for index in range(len(tensor_names))]
+        if mismatched_names := set(names) ^ set(tensor_names):
             raise ConfigurationError(
+                f"tensor {min(mismatched_names)!r} is in only one of the fleet's model and the app's round 0"
+            )
+
+    def find_parameters(self) -> flower.RecordDict | None:
+        """Return a valid reply to get_parameters. A fleet that has its round 0 does not need one."""
+        state, self._context.state = self._context.state, flower.RecordDict()
+        try:
+            with contextlib.suppress(Exception):
+                reply = self._request_parameters()
+                if compat.recorddict_to_getparametersres(reply, keep_input=True).parameters.tensors:
+                    return reply
+            return None
+        finally:
+            self._context.state = state
+
+    def _request_parameters(self) -> flower.RecordDict:
+        return self._send("get_parameters", "", compat.getparametersins_to_recorddict(GetParametersIns({})))
+
+    def _send_model(self, template: MessageTemplate, model: flower.ArrayRecord) -> flower.RecordDict:
+        return self._send(template.message_type, template.group_id, template.create_content(model))
+
+    def _send(self, message_type: str, group_id: str, content: flower.RecordDict) -> flower.RecordDict:
+        metadata = flower.Metadata(
+            0, "", 0, self._context.node_id, "", group_id, time.time(), _TTL_SECONDS, message_type
+        )
+        try:
+            reply = self._app(flower.Message(content=content, metadata=metadata), self._context)
+        except Exception as error:
+            if not self._context.state:
+                raise  # A new process loses nothing, and may repair a device.
+            traceback.print_exc()
+            raise RoundFailedError(
+                f"the ClientApp fails on {message_type}: {describe_error(error)}"
+            ) from None
+        if reply.has_error():
+            raise RoundFailedError(
                 f"the ClientApp answers {message_type} with an error: {reply.error.reason}"
             )
         return reply.content
 
 
+def _convert_weight(name: str, weight: Any) -> int:
+    if not isinstance(weight, int | float) or not float(weight).is_integer():
+        raise RoundFailedError(
+            f"the reply's {name} is {weight!r}, expected a whole number; multiply it by one factor on all boxes"
+        )
+    return int(weight)
+
+
 class _MessageClient(_AppClient):
+    _reply_names: list[str] | None = None
+    """Of the latest reply to train. After round 1, Flower's messages have only these arrays, in this order."""
+
+    def set_schedule(self, schedule: Schedule) -> None:
+        if not schedule.initial_arrays:
+            raise ConfigurationError(
+                "the serverapp starts no strategy of the Message API with initial arrays"
+            )
+        self.schedule, self.names = schedule, list(schedule.initial_arrays)
+
     def get_parameters(self, config: dict[str, Any]) -> list[Array]:
-        if not self.names:
-            raise ConfigurationError(f"round 0 comes from the serverapp, and {PROJECT_PATH} names none")
-        return [array.numpy() for array in self._server["initial_arrays"].values()]
+        return [array.numpy() for array in (self.schedule.initial_arrays or {}).values()]
 
     def _exchange(
-        self, message_type: str, parameters: list[Array], config: dict[str, Any]
-    ) -> tuple[Any, Any, dict[str, Any]]:
-        """Return the arrays, the sample count and the other metrics of the reply."""
-        strategy = self._strategy
-        values = {
-            **(self._server.get(f"{message_type}_config") or {}),
-            **config,
-            "server-round": config["server_round"],
-        }
-        arrays = {name: flower.Array(array) for name, array in zip(self.names or (), parameters, strict=True)}
-        content = {
-            strategy.arrayrecord_key: flower.ArrayRecord(arrays),
-            strategy.configrecord_key: flower.ConfigRecord(values),
-        }
-        reply = self._send(message_type, flower.RecordDict(content))
+        self, template: MessageTemplate, weights: Weights
+    ) -> tuple[flower.RecordDict, int, dict[str, Any]]:
+        """Return the reply, its sample count and its other metrics."""
+        arrays = {name: flower.Array(weights[name]) for name in self._reply_names or weights}
+        reply = self._send_model(template, flower.ArrayRecord(arrays))
         metrics = {name: value for record in reply.metric_records.values() for name, value in record.items()}
-        if strategy.weighted_by_key not in metrics:
-            raise ConfigurationError(
-                f"the reply to {message_type} has no metric {strategy.weighted_by_key!r}"
-            )
-        return (
-            next(iter(reply.array_records.values()), {}),
-            round(metrics.pop(strategy.weighted_by_key)),
-            metrics,
-        )
+        if (key := self.schedule.weight_key) not in metrics:
+            raise RoundFailedError(f"the reply to {template.message_type} has no metric {key!r}")
+        return reply, _convert_weight(key, metrics.pop(key)), metrics
 
     def fit(self, parameters: list[Array], config: dict[str, Any]) -> tuple[list[Array], int, dict[str, Any]]:
-        arrays, sample_count, metrics = self._exchange("train", parameters, config)
-        if names := set(arrays) ^ set(self.names or ()):
-            raise ConfigurationError(
-                f"tensor {min(names)!r} is in only one of the fleet's model and the reply"
+        if not (template := self.schedule.rounds[config["server_round"]].train):
+            return parameters, 0, {}
+        if config["server_round"] == 1:
+            self._reply_names = None
+        weights = dict(zip(self.names or (), parameters, strict=True))
+        reply, sample_count, metrics = self._exchange(template, weights)
+        if len(reply.array_records) != 1:
+            raise RoundFailedError(
+                f"the reply to train has {len(reply.array_records)} ArrayRecords, expected 1"
             )
-        return [arrays[name].numpy() for name in self.names or ()], sample_count, metrics
+        (arrays,) = reply.array_records.values()
+        if names := set(arrays) - set(weights):
+            raise RoundFailedError(f"tensor {min(names)!r} of the reply is not in the fleet's model")
+        self._reply_names = list(arrays)
+        base = [weights[name] for name in arrays]
+        trained = clip_update(arrays.to_numpy_ndarrays(), base, self.schedule.clipping_norm)
+        return list((weights | dict(zip(arrays, trained, strict=True))).values()), sample_count, metrics
 
     def evaluate(self, parameters: list[Array], config: dict[str, Any]) -> tuple[float, int, dict[str, Any]]:
-        if "evaluate.default" not in self._app._registered_funcs or not self._strategy.fraction_evaluate:
+        template = self.schedule.rounds[config["server_round"]].evaluate
+        if not template or not any(name.startswith("evaluate.") for name in self._app._registered_funcs):
             return math.nan, 0, {}
-        _, sample_count, metrics = self._exchange("evaluate", parameters, config)
+        _, sample_count, metrics = self._exchange(
+            template, dict(zip(self.names or (), parameters, strict=True))
+        )
         return metrics.pop("loss", math.nan), sample_count, metrics
 
 
 class _LegacyClient(_AppClient):
     def get_parameters(self, config: dict[str, Any]) -> list[Array]:
-        if (parameters := getattr(self._strategy, "initial_parameters", None)) is None:
-            reply = self._send(
-                "get_parameters", compat.getparametersins_to_recorddict(GetParametersIns(config))
-            )
-            parameters = compat.recorddict_to_getparametersres(reply, keep_input=False).parameters
-        return list(parameters_to_ndarrays(parameters))
+        if (arrays := self.schedule.initial_arrays) is None:
+            (arrays,) = self._request_parameters().array_records.values()
+        return list(parameters_to_ndarrays(compat.arrayrecord_to_parameters(arrays, keep_input=True)))
 
-    def _build_config(self, function_name: str, config: dict[str, Any]) -> dict[str, Any]:
-        function = getattr(self._strategy, function_name, None)
-        return {**(function(config["server_round"]) if function else {}), **config}
+    def _exchange(self, template: MessageTemplate, parameters: list[Array]) -> flower.RecordDict:
+        model = compat.parameters_to_arrayrecord(ndarrays_to_parameters(parameters), keep_input=False)
+        return self._send_model(template, model)
 
     def fit(self, parameters: list[Array], config: dict[str, Any]) -> tuple[list[Array], int, dict[str, Any]]:
-        request = FitIns(ndarrays_to_parameters(parameters), self._build_config("on_fit_config_fn", config))
-        result = compat.recorddict_to_fitres(
-            self._send("train", compat.fitins_to_recorddict(request, False)), False
+        if not (template := self.schedule.rounds[config["server_round"]].train):
+            return parameters, 0, {}
+        result = compat.recorddict_to_fitres(self._exchange(template, parameters), keep_input=False)
+        if result.status.code != Code.OK:
+            raise RoundFailedError(
+                f"the client answers fit with {result.status.code}: {result.status.message}"
+            )
+        trained = clip_update(
+            parameters_to_ndarrays(result.parameters), parameters, self.schedule.clipping_norm
         )
-        return parameters_to_ndarrays(result.parameters), result.num_examples, result.metrics
+        return trained, _convert_weight("num_examples", result.num_examples), result.metrics
 
     def evaluate(self, parameters: list[Array], config: dict[str, Any]) -> tuple[float, int, dict[str, Any]]:
-        request = EvaluateIns(
-            ndarrays_to_parameters(parameters), self._build_config("on_evaluate_config_fn", config)
+        if not (template := self.schedule.rounds[config["server_round"]].evaluate):
+            return math.nan, 0, {}
+        result = compat.recorddict_to_evaluateres(self._exchange(template, parameters))
+        sample_count = (
+            _convert_weight("num_examples", result.num_examples) if result.status.code == Code.OK else 0
         )
-        result = compat.recorddict_to_evaluateres(
-            self._send("evaluate", compat.evaluateins_to_recorddict(request, False))
-        )
-        return result.loss, result.num_examples, result.metrics
+        return result.loss, sample_count, result.metrics

@@ -25,7 +25,7 @@ from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.process_tree import kill_session
 from hubfleet.runtime.shared_stderr import shared_stderr
 from hubfleet.training import worker_messages as messages
-from hubfleet.training.fitting import LocalUpdate, TrainerError
+from hubfleet.training.fitting import LocalUpdate, RoundFailedError, TrainerError
 from hubfleet.training.loader import START_TIMEOUT_SECONDS, build_child_command
 from hubfleet.training.trainer import FitContext
 
@@ -167,7 +167,13 @@ class _Worker:
 
 class ProcessExecutor:
     def __init__(
-        self, trainer_spec: str, name: str, site: str, settings: Mapping[str, Any], layout: Layout
+        self,
+        trainer_spec: str,
+        name: str,
+        site: str,
+        settings: Mapping[str, Any],
+        layout: Layout,
+        start_context: FitContext | None = None,
     ) -> None:
         """Raises ConfigurationError for an invalid limit in settings."""
         try:
@@ -175,7 +181,7 @@ class ProcessExecutor:
         except msgspec.ValidationError as error:
             raise ConfigurationError(f"the [trainer] settings are invalid: {error}") from None
         self._start_message = messages.Start(
-            trainer_spec, name, site, tomli_w.dumps(settings), layout.header, layout.kinds
+            trainer_spec, name, site, tomli_w.dumps(settings), layout.header, layout.kinds, start_context
         )
         self.version = ""
         self.warning: str | None = None
@@ -196,6 +202,8 @@ class ProcessExecutor:
             reply = await worker.request(messages.Fit(context))
             if not isinstance(reply, messages.Fitted):
                 raise _create_reply_error(reply)
+            if reply.error is not None:
+                raise RoundFailedError(reply.error)
             if reply.sample_count == 0:
                 return None
             return LocalUpdate(

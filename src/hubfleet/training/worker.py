@@ -17,7 +17,7 @@ from hubfleet.errors import InvalidUpdateError
 from hubfleet.model.arithmetic import copy_buffer
 from hubfleet.model.kinds import describe_contradiction
 from hubfleet.model.layout import Layout
-from hubfleet.training.fitting import compute_update, describe_error
+from hubfleet.training.fitting import RoundFailedError, compute_update, describe_error
 from hubfleet.training.loader import get_trainer_version, load_trainer
 from hubfleet.training.worker_messages import LENGTH_SIZE, Failed, Fit, Fitted, Ready, Start, encode_message
 
@@ -57,14 +57,21 @@ def _serve_requests(connection: socket.socket, model_fd: int, vector_fd: int) ->
     model = memoryview(mmap.mmap(model_fd, layout.model_size, access=mmap.ACCESS_READ))
     vector = memoryview(mmap.mmap(vector_fd, layout.vector_size))
     trainer = load_trainer(start.trainer_spec, start.name, start.site, tomllib.loads(start.settings_toml))
+    if hasattr(trainer, "check_fleet_model"):
+        trainer.check_fleet_model(layout.tensor_ranges.keys(), start.context)
     kinds = trainer.get_tensor_kinds() if hasattr(trainer, "get_tensor_kinds") else None
     warning = kinds and describe_contradiction(kinds, start.kinds, layout.tensor_ranges)
     connection.sendall(encode_message(Ready(get_trainer_version(start.trainer_spec), warning)))
     while message := read_message():
         context = msgspec.msgpack.decode(message, type=Fit).context
         private_model = model if getattr(trainer, "accepts_shared_weights", False) else copy_buffer(model)
-        update = compute_update(trainer, layout, context, model, private_model, vector)
-        del private_model
+        try:
+            update = compute_update(trainer, layout, context, model, private_model, vector)
+        except RoundFailedError as error:
+            connection.sendall(encode_message(Fitted(error=describe_error(error))))
+            continue
+        finally:
+            del private_model
         try:
             if update:
                 layout.measure_norms(vector)

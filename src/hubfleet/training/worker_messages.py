@@ -23,6 +23,8 @@ class Start(msgspec.Struct, tag=True):
     settings_toml: str
     model_header: bytes
     kinds: TensorKinds
+    context: FitContext | None = None
+    """Of the next fit, if it is known. An adapter may refuse its config."""
 
 
 class Fit(msgspec.Struct, tag=True):
@@ -39,6 +41,8 @@ class Fitted(msgspec.Struct, tag=True):
     sample_count: int = 0
     """0 if the trainer has no new data."""
     metrics: dict[str, Metric] = {}
+    error: str | None = None
+    """The message of a RoundFailedError."""
 
 
 class Failed(msgspec.Struct, tag=True):

@@ -222,14 +222,13 @@ def test_client_fn_app_has_the_results_of_its_server_app(write_app, tmp_path):
 
 
 @pytest.mark.parametrize("source", [MESSAGE_APP, CLIENT_FN_APP], ids=["message API", "client_fn"])
-@pytest.mark.parametrize("key", ["learning-rate", "lr"])
-def test_fleet_config_overrides_the_run_config_and_the_config_of_the_messages(write_app, source, key):
+def test_fleet_config_overrides_the_run_config_but_not_the_config_of_the_messages(write_app, source):
     write_app(source)
     trainer = load_trainer("flower_project:app", "peer", "site", {"partition-id": 2})
     weights = trainer.get_initial_weights()
     name = next(iter(weights))
 
-    for config, is_changed in (({}, True), ({key: 0.0}, False), ({}, True)):
+    for config, is_changed in (({}, True), ({"learning-rate": 0.0}, False), ({"lr": 0.0}, True), ({}, True)):
         result = trainer.fit(dict(weights), FitContext(0, "peer", "site", config))
         assert (result.sample_count, bool((result.weights[name] != weights[name]).any())) == (80, is_changed)
 
@@ -237,10 +236,10 @@ def test_fleet_config_overrides_the_run_config_and_the_config_of_the_messages(wr
 def test_mismatches_give_clear_errors(write_app, tmp_path):
     write_app(MESSAGE_APP)
     weights = load_trainer("flower_project:app", "peer", "site", {}).get_initial_weights()
-    (tmp_path / "pyproject.toml").write_text(PROJECT.replace("serverapp", "# serverapp"))
     trainer = load_trainer("flower_project:app", "peer", "site", {})
+    with pytest.raises(ConfigurationError, match="'other' is in only one of the fleet's model and the app's"):
+        trainer.fit({**weights, "other": np.zeros(1)}, FitContext(0, "peer", "site"))
 
-    with pytest.raises(ConfigurationError, match="round 0 comes from the serverapp"):
-        trainer.get_initial_weights()
-    with pytest.raises(KeyError, match="settings"):  # Without the ServerApp, FedAvg's default keys apply.
-        trainer.fit(weights, FitContext(0, "peer", "site"))
+    (tmp_path / "pyproject.toml").write_text(PROJECT.replace("serverapp", "# serverapp"))
+    with pytest.raises(ConfigurationError, match="has no serverapp"):
+        load_trainer("flower_project:app", "peer", "site", {})
