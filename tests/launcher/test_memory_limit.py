@@ -1,13 +1,17 @@
 """A peer refuses a memory limit that its model does not fit in, and works at the limit that it names."""
 
+import gc
 import re
 import subprocess
+import weakref
 from contextlib import ExitStack
+from unittest import mock
 
 import pytest
 
 from hubfleet import Client
 from hubfleet.cluster.local_fleet import open_local_fleet
+from hubfleet.context import RestartRequiredError
 from hubfleet.errors import ConfigurationError
 from tests.launcher.support import COMMAND, TIMEOUT_SECONDS, assert_error_line
 from tests.programs import find_program
@@ -59,3 +63,41 @@ def test_limit_of_a_parent_cgroup_counts(tmp_path, monkeypatch):
 
     with pytest.raises(ConfigurationError, match=r"system\.slice/memory\.max is 400 MB"):
         memory.count_transfer_slots(memory.list_memory_limits(), 80_000_000)
+
+
+def test_later_buffers_do_not_count_as_the_base_of_the_process():
+    from hubfleet.service import memory
+
+    limits = memory.list_memory_limits()
+    buffer = b"x" * 100_000_000
+    assert memory.list_memory_limits() == limits
+    del buffer
+
+
+def test_restart_for_another_format_releases_the_previous_peer(monkeypatch):
+    from hubfleet.service import process
+
+    class CyclicPeer:
+        pass
+
+    references = []
+
+    async def serve_peer(*arguments):
+        assert not any(reference() for reference in references)
+        peer = CyclicPeer()
+        peer.component = peer
+        references.append(weakref.ref(peer))
+        if len(references) < 3:
+            raise RestartRequiredError("another format")
+
+    monkeypatch.setattr(process, "_serve_peer", serve_peer)
+    for name in ("configure_logging", "raise_file_limit", "limit_blas_threads", "tune_allocator"):
+        monkeypatch.setattr(process, name, mock.Mock())
+    monkeypatch.setattr(process, "logger", mock.Mock(warning=lambda *arguments: None))
+    with open_local_fleet(None, {"peers": 3, "sites": 2, "parameters": 1000}) as fleet:
+        gc.disable()
+        try:
+            process.run_peer(next(iter(fleet.peer_directories.values())), None)
+        finally:
+            gc.enable()
+    assert len(references) == 3

@@ -7,6 +7,7 @@ import logging
 import math
 from collections.abc import AsyncIterator, Iterable
 from contextlib import asynccontextmanager
+from functools import partial
 from http import HTTPStatus
 from typing import Any
 
@@ -61,7 +62,18 @@ async def serve_api(
 ) -> AsyncIterator[int]:
     """Serve routes until the context exits, and yield the bound port. Raises OSError if binding fails."""
     application = web.Application(middlewares=[_convert_errors, _create_access_check(token), _check_query])
-    application.add_routes(routes)
+    # aiohttp caches each application for the life of the process, which must not keep an ended Peer and its models.
+    definitions = list(routes)
+
+    async def call_handler(index: int, request: web.Request) -> web.StreamResponse:
+        return await definitions[index].handler(request)
+
+    application.add_routes(
+        [
+            web.route(route.method, route.path, partial(call_handler, index), **route.kwargs)
+            for index, route in enumerate(definitions)
+        ]
+    )
     runner = web.AppRunner(application, shutdown_timeout=_SHUTDOWN_TIMEOUT_SECONDS)
     await runner.setup()
     try:
@@ -82,6 +94,7 @@ async def serve_api(
             listener.close()
     finally:
         await runner.cleanup()
+        definitions.clear()
 
 
 class _Connection(web.RequestHandler):

@@ -7,7 +7,7 @@ and so have the full blocks of the ancestry.
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import msgspec
 
@@ -242,6 +242,15 @@ class DurableState:
         if not is_original:
             self.fence_lost_store("the store is a restored copy")
         return not is_original
+
+    async def read_ledger(self) -> Ledger:
+        """Return the ledger that load would adopt, or the provisioned one if load would fail. Changes nothing."""
+        disk = self._context.disk
+        with suppress(OSError, ValueError, StoreFormatError):
+            state, *_ = await disk.run(lambda: _read_state(disk))
+            if state.fleet_id == self._fleet_id and state.first_abandoned_round is None:
+                return await self._load_ledger(state.snapshot)
+        return self._context.ledger
 
     def _load_epochs(self, state: State) -> None:
         context = self._context

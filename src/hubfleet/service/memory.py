@@ -1,5 +1,6 @@
 """Compares the memory that a peer needs for its model with the limits of its process."""
 
+import functools
 import math
 import resource
 from collections.abc import Iterator
@@ -30,14 +31,22 @@ class MemoryLimit(NamedTuple):
     """What the peer needs under this limit, without the model-sized buffers."""
 
 
-def list_memory_limits() -> list[MemoryLimit]:
+@functools.cache
+def _measure_base_usage() -> tuple[int, int, int]:
+    """Return the resident, mapped and data bytes at the first call. Later they include a Peer's buffers."""
     usage = psutil.Process().memory_info()
-    resident_bytes = usage.rss + WORKING_BYTES
+    return usage.rss, usage.vms, usage.data
+
+
+def list_memory_limits() -> list[MemoryLimit]:
+    """The first call must precede the first round of the process."""
+    rss_bytes, mapped_bytes, data_bytes = _measure_base_usage()
+    resident_bytes = rss_bytes + WORKING_BYTES
     limits = [MemoryLimit("the machine's memory", psutil.virtual_memory().total, resident_bytes)]
     limits += [MemoryLimit(str(path), size, resident_bytes) for path, size in read_cgroup_limits()]
     for name, kind, used_bytes in (
-        ("RLIMIT_AS (ulimit -v)", resource.RLIMIT_AS, usage.vms),
-        ("RLIMIT_DATA (ulimit -d)", resource.RLIMIT_DATA, usage.data),
+        ("RLIMIT_AS (ulimit -v)", resource.RLIMIT_AS, mapped_bytes),
+        ("RLIMIT_DATA (ulimit -d)", resource.RLIMIT_DATA, data_bytes),
     ):
         if (limit_bytes := resource.getrlimit(kind)[0]) != resource.RLIM_INFINITY:
             limits.append(MemoryLimit(name, limit_bytes, used_bytes + WORKING_BYTES + THREAD_BYTES))

@@ -1,14 +1,15 @@
 """Composes one peer process: the core on a real network and disk, the trainer and the HTTP API."""
 
 import asyncio
+import gc
 import logging
 import os
 import random
 import socket
 import threading
 import time
-from collections.abc import Iterator, Mapping
-from contextlib import AsyncExitStack, closing, contextmanager
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import AsyncExitStack, closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, Protocol
@@ -30,7 +31,7 @@ from hubfleet.peer.startup import check_migration
 from hubfleet.provisioning.key_store import open_keyring
 from hubfleet.provisioning.peer_directory import PeerDirectory
 from hubfleet.runtime.shared_stderr import shared_stderr
-from hubfleet.runtime.tasks import run_concurrently
+from hubfleet.runtime.tasks import Signal, run_concurrently
 from hubfleet.service.certificates import CertificateService
 from hubfleet.service.events import EventLogger
 from hubfleet.service.limits import limit_blas_threads, raise_file_limit, trim_heap, tune_allocator
@@ -51,6 +52,8 @@ from hubfleet.upgrade.switch import SwitchRequiredError, UpgradeSwitch
 logger = logging.getLogger(__name__)
 
 SHUTDOWN_TIMEOUT_SECONDS = 20.0  # Below TimeoutStopSec in deploy/hubfleet.service.
+STORE_READ_TIMEOUT_SECONDS = 1.0
+"""On a slower disk the peer listens first, and restarts if its store has another format than the provisioned one."""
 _LOAD_POLL_INTERVAL_SECONDS = 0.1
 
 
@@ -100,10 +103,13 @@ def run_peer(
             except RestartRequiredError as error:
                 logger.warning("restarting: %s", error)
                 start_ledger = error.start_ledger
+                error.__traceback__ = None  # The signal handlers keep the failed task, and so its frames.
             except SwitchRequiredError as error:
                 if timer.ident is None:  # A stop signal may have arrived while the peer was ending.
                     logger.warning("%s", error)
                     installation.execute_release(error.release)
+            gc.collect()  # The components of the ended Peer form cycles, and hold its models.
+            trim_heap()
     logger.info("stopped")
 
 
@@ -122,9 +128,11 @@ async def check_peer(peer_directory: Path, trainer_spec: str | None) -> None:
 async def _create_peer(
     directory: PeerDirectory, disk: LocalDisk, keyring: Keyring, start_ledger: Ledger | None
 ) -> tuple[Peer, TlsNetwork]:
+    """Without start_ledger, the peer gets the format of its store, so that it need not restart for it."""
     credential_paths = directory.ca_path, directory.certificate_path, directory.key_path
     network = await disk.run(lambda: TlsNetwork(directory.config.listen_address, *credential_paths))
-    peer = Peer(
+    construct_peer = partial(
+        Peer,
         directory.config.peer_id,
         await disk.run(directory.read_genesis),
         directory.read_initial_model,
@@ -134,8 +142,14 @@ async def _create_peer(
         keyring,
         time.time,
         directory.sync_files,
-        start_ledger,
     )
+    peer = construct_peer(start_ledger)
+    if start_ledger is None:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(STORE_READ_TIMEOUT_SECONDS):
+                ledger = await peer.components.state.read_ledger()
+            if peer.components.context.has_other_format(ledger):
+                peer = construct_peer(ledger)
     return peer, network
 
 
@@ -188,12 +202,18 @@ async def _serve_peer(
         context.ledger_changed.subscribe(partial(_release_hub_memory, context))
         network.on_accept = context.messenger.accept_connection
         certificates = CertificateService(context, directory, keyring, network)
-        runner = None
+        create_runner = None
         if trainer_spec is not None:
             on_submit = observer.on_submit if observer else None
-            runner = TrainingRunner(
-                peer, trainer_spec, config.name, config.site, trainer_settings, on_submit=on_submit
+            create_runner = partial(
+                TrainingRunner,
+                peer,
+                trainer_spec,
+                config.name,
+                settings=trainer_settings,
+                on_submit=on_submit,
             )
+            create_runner(config.site)  # It refuses invalid settings.
 
         metrics, monitor = PeerMetrics(peer), FleetMonitor(peer, network.get_other_versions)
         update_tracker, event_logger = UpdateTracker(peer, metrics), EventLogger(peer, monitor)
@@ -215,11 +235,30 @@ async def _serve_peer(
         )
         coroutines = [switch.run_peer(), monitor.run(), update_tracker.run(), event_logger.run()]
         coroutines.append(certificates.run())
-        if runner:
-            coroutines.append(runner.run())
+        if create_runner:
+            coroutines.append(_run_trainer(context, create_runner))
         if observer:
             coroutines.append(observer.run(peer))
         await run_concurrently(coroutines)
+
+
+async def _run_trainer(context: PeerContext, create_runner: Callable[[str], TrainingRunner]) -> None:
+    """Run a trainer for the site that the roster gives this peer, and another one whenever that changes."""
+    while not context.is_store_open:
+        await asyncio.sleep(_LOAD_POLL_INTERVAL_SECONDS)
+    changed = Signal(context.roster_changed)
+    while True:
+        site = context.member.site
+        task = asyncio.create_task(create_runner(site).run())
+        task.add_done_callback(lambda _: changed.notify())
+        try:
+            await changed.wait_until(lambda: task.done() or context.member.site != site)  # noqa: B023
+        finally:
+            task.cancel()
+        await asyncio.wait([task])  # The next trainer may need the device of this one.
+        if not task.cancelled():
+            task.result()
+        logger.info("restarting the trainer for site %s", context.member.site)
 
 
 def _release_hub_memory(context: PeerContext) -> None:

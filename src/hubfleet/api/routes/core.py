@@ -184,6 +184,10 @@ class Routes:
             yield
         except (InvalidUpdateError, BodyTooLargeError) as error:
             context = self._peer.components.context
+            if not context.is_store_open:
+                raise UnavailableError(
+                    f"the peer is starting, and its store may have a model with other tensors: {error}"
+                ) from None
             if base_round > context.ledger.round or context.is_suspended:
                 raise UnavailableError(
                     f"this peer does not know round {base_round}, whose model may have other tensors: {error}"
