@@ -24,6 +24,7 @@ from hubfleet.cli.disk_forecast import print_round_forecast
 from hubfleet.cli.option_groups import SettingOptions, expand_option_groups
 from hubfleet.cli.roster_operation import RemovalCommand, RosterCommand
 from hubfleet.cli.roster_warnings import iterate_nat_warnings
+from hubfleet.cli.tie_check import check_ties_before_compact
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.provisioning.inventory import read_inventory
@@ -185,6 +186,9 @@ def update_members(
     downlink_mbit: RateOption = None,
     outbound_only: OutboundOnlyOption = None,
     inventory: InventoryOption = None,
+    allow_untied: Annotated[
+        bool, typer.Option("--allow-untied", help="Let --precision compact round equal tensors apart.")
+    ] = False,
 ) -> None:
     """Change a peer's site or address, a site's link, or the round settings."""
     link = select_given_options(locals(), SITE_COLUMNS)
@@ -204,6 +208,8 @@ def update_members(
     elif site is not None:
         edit.update_site(site, **link)
     edit.update_settings(**settings.given_values)
+    if not allow_untied:
+        check_ties_before_compact(command)
     command.commit_edit()
 
 
