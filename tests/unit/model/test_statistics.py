@@ -70,6 +70,33 @@ def test_mean_and_variance_of_a_list_without_counters_are_statistics(layer):
 @pytest.mark.parametrize("name", ["norm.sigma2", "norm.ema_var", "norm.mean_square"])
 def test_variance_with_an_unknown_name_is_a_statistic(name):
     assert classify_tensors({"fc.weight": KERNEL, "norm.weight": ONES, name: ONES}) == {name}
+    assert classify_tensors({name: ONES, "output.bias": ZEROS}) == {name}
+
+
+@pytest.mark.parametrize("name", ["gain", "norm.g", "output_gain"])
+def test_gain_is_a_parameter_except_in_a_legacy_fleet(name):
+    assert classify_tensors({"norm.weight": ONES, name: ONES}) == set()
+    assert classify_tensors({"a": ZEROS, name: ONES}, is_legacy=True) == {"a", name}
+
+
+@pytest.mark.parametrize("bias", [[], [SIGNED]], ids=["without a bias", "after a bias"])
+@pytest.mark.parametrize("layer_count", [1, 2])
+def test_scale_and_bias_of_a_layer_norm_in_a_list_are_parameters(bias, layer_count):
+    assert classify_list([KERNEL, *bias, *[ONES, ZEROS] * layer_count, KERNEL]) == []
+
+
+@pytest.mark.parametrize(
+    "arrays",
+    [[ONES, ZEROS, ONES], [ZEROS, ONES, ZEROS, ONES], [ZEROS, ONES, ZEROS]],
+    ids=["after a scale", "two layers", "before a bias"],
+)
+def test_variance_next_to_zeros_stays_a_statistic(arrays):
+    assert classify_list([*arrays, KERNEL]) == list(range(len(arrays)))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mean and a variance have the same values")
+def test_scale_after_a_zero_bias_in_a_list_is_a_parameter():
+    assert classify_list([KERNEL, ZEROS, ONES, KERNEL]) == []
 
 
 def test_variance_of_another_shape_needs_a_mean():
