@@ -23,7 +23,7 @@ from hubfleet.aggregation.manifest import Manifest
 from hubfleet.aggregation.reduction import ReduceShard, ShardReducer
 from hubfleet.aggregation.vector_store import VectorKind, VectorStore
 from hubfleet.codec.checksum import combine_checksums
-from hubfleet.codec.quantization import CHANGE_STEP_RATIO, Rounding, compute_site_step_ratio
+from hubfleet.codec.quantization import CHANGE_STEP_RATIO, SITE_STEP_RATIO, Rounding
 from hubfleet.ledger.record import Update
 from hubfleet.ledger.roster import Settings
 from hubfleet.model.files import encode_weights
@@ -47,8 +47,7 @@ def create_batches(codec: VectorCodec, shard: range, seed: int) -> list[tuple[Ma
     noise = rng.standard_t(DELTA_DEGREES_OF_FREEDOM, 2 * length).astype(np.float32)
     for site, peer_count in enumerate(peer_counts):
         values = noise[rng.integers(length) :][:length] * np.float32(1e-3 / math.sqrt(peer_count))
-        step_ratio = compute_site_step_ratio(np.mean(peer_counts) / peer_count, math.inf)
-        run = codec.encode_chunks(shard, values.data.cast("B"), Rounding(step_ratio, str(site).encode()))
+        run = codec.encode_chunks(shard, values.data.cast("B"), Rounding(SITE_STEP_RATIO, str(site).encode()))
         sizes = [0] * len(codec.chunk_layout.chunks)
         sizes[shard.start : shard.stop] = map(len, run.chunks)
         update = Update(site, 0, int(rng.integers(20, 2000, peer_count).sum()), bytes(16))

@@ -8,8 +8,8 @@ Three further mistakes turned that into a stop: any failed read-back was a fault
 **Fix.**
 
 - A lossless raw chunk is the input itself. Hashing every update twice would also have worked, at the cost of a pass over it.
-- The encoding is deterministic, so `Updates.submit` repeats one that fails its verification. The same error again follows from the input: 422, and no fault. Any other result shows a fault of the machine.
-  A machine with a permanent, deterministic fault in only this code therefore refuses its updates, with the error in `status`, and is not named.
+- The encoding is deterministic, so `Updates.submit` repeats one that fails its verification. The same error again follows from the input, provided that a fixed reference update encodes correctly: 422, and no fault. Any other result shows a fault of the machine.
+  Without the reference, the simulator's permanently faulty coder got 422 for valid updates.
 - After 30 s of 503, the runner shows the error in `status`. Once a further round commits it abandons the update, unless the peer has stored it.
 - `Client` logs a warning for each minute of retries. Its caller decides when to give up, by `timeout`.
 

@@ -12,6 +12,8 @@ SAMPLING_FACTOR = 1.1
 MAX_BIAS_STANDARD_ERRORS = 6
 MAX_BOUND_OVER_CHANGE = 0.5
 """In an ordinary round."""
+COMPACT_NORM_SHARE = 0.8
+"""The part of max_update_norm to which an update is scaled. The rest is left for the rounding errors."""
 
 
 def compute_rms(values: np.ndarray) -> float:

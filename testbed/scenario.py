@@ -13,6 +13,7 @@ import msgspec
 
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.roster import Settings
+from promise_check.rounding import COMPACT_NORM_SHARE
 from testbed.network.provider import Site
 from testbed.workload import DEFAULT_PROFILE, Profile, Stragglers
 
@@ -175,7 +176,9 @@ class Scenario(_Table, frozen=True):
 
     @property
     def max_update_norm(self) -> float:
-        return self.settings.max_update_norm or math.inf
+        return (self.settings.max_update_norm or math.inf) * (
+            COMPACT_NORM_SHARE if self.settings.is_compact else 1
+        )
 
 
 def _apply_override(document: dict[str, Any], override: str) -> None:

@@ -18,6 +18,17 @@ class ServerStepModel:
         self._last: tuple[int, Values, Values] | None = None
         """The round of the last change, with the tensor before and after it."""
 
+    def _may_be_lost(self, round_number: int) -> bool:
+        """A quorum stores a change before its commit, or just after it if that round turns the momentum on."""
+        fleet = self._fleet
+        return not fleet.membership.get_version(round_number).settings.server_momentum or any(
+            host.damage_count
+            or host.has_lacked_space
+            or host.has_had_hardware_fault
+            or (host.was_enrolled and host.id >= fleet.config.peer_count)
+            for host in fleet.all_hosts
+        )
+
     def compute_change(
         self, view: RoundView, previous: Values, weights: Values, mean: Values, magnitude: Values
     ) -> tuple[Values, Values]:
@@ -31,6 +42,10 @@ class ServerStepModel:
         expected = rate, momentum, last[0] if last and not view.is_momentum_lost else None
         if (view.server_learning_rate, view.server_momentum, view.momentum_round) != expected:
             self._report_violation(f"round {view.round} does not have the server step {expected}")
+        if last and view.is_momentum_lost and not self._may_be_lost(last[0]):
+            self._report_violation(
+                f"round {view.round} has lost the change of round {last[0]}, with intact disks"
+            )
         if last is None or view.is_momentum_lost:
             return rate * mean, max(1.0, rate) * magnitude
         _, before, after = last

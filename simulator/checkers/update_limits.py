@@ -5,6 +5,7 @@ import statistics
 from collections.abc import Iterator
 
 from hubfleet.views import IncludedUpdate, RoundView
+from promise_check.rounding import COMPACT_NORM_SHARE
 from simulator.fleet import Fleet
 from simulator.history import Submission
 
@@ -42,7 +43,8 @@ class LimitModel:
             if not submission.is_absurd:
                 self._max_ordinary_value = max(self._max_ordinary_value, abs(submission.value))
         low, high, widening = self._bound_count_limit(view.round) if pairs else (0, 0, 1)
-        max_norm = self._fleet.membership.get_version(view.round).settings.max_update_norm or math.inf
+        settings = self._fleet.membership.get_version(view.round).settings
+        max_norm = (settings.max_update_norm or math.inf) * (COMPACT_NORM_SHARE if settings.is_compact else 1)
         norm_error = DENSE_NORM_ERROR if self._fleet.config.dense_value_count else 0.0
         uncapped = sum(
             item.sample_count for item in view.updates if item.capped_sample_count == item.sample_count

@@ -12,6 +12,7 @@ from hubfleet.archive.archive import Archive
 from hubfleet.archive.history import History
 from hubfleet.archive.placement import ReplicaPlacement
 from hubfleet.archive.restoration import RoundRestorer
+from hubfleet.archive.space import check_voting_space
 from hubfleet.archive.symbol_counter import SymbolCounter
 from hubfleet.archive.symbol_keeper import SymbolKeeper
 from hubfleet.archive.symbol_store import SymbolStore
@@ -97,6 +98,7 @@ class PeerComponents:
             vector_store.calculator,
             state.report_error,
             elevator.get_ineligible_neighbours,
+            lambda byte_count: check_voting_space(context, byte_count),
         )
         ShardReducer(context, current_plan, vector_store, disseminator.server.publish_shard)
         placement = ReplicaPlacement(context.roster)

@@ -74,7 +74,7 @@ def test_change_follows_the_formula_across_empty_rounds_a_restart_and_a_rollback
     view = run_round(workload, first.round)
     assert set(view.error_bounds) == ({"weight"} if precision == "compact" else set())
 
-    fleet.kill(fleet.names[-1])  # Every peer is a hub, and this one loses an exact change.
+    fleet.kill(fleet.names[-1])  # Every peer is a hub, and this one reads the change from its disk.
     fleet.start(fleet.names[-1])
     for value in range(2):  # Each commits an empty round.
         workload.wait_for_round(commit(fleet, "config", "set", f"value={value}"), *fleet.names)
@@ -84,14 +84,20 @@ def test_change_follows_the_formula_across_empty_rounds_a_restart_and_a_rollback
     assert not run_round(workload, None).is_momentum_lost
 
 
-def test_round_goes_on_without_a_lost_last_change_and_says_so(create_workload, tmp_path):
+def test_restart_keeps_the_last_change_and_a_round_without_its_files_says_so(create_workload, tmp_path):
     workload = create_workload(collect_timeout=NO_COLLECT_TIMEOUT)
     fleet, path = workload.fleet, tmp_path / "model.safetensors"
     path.write_bytes(encode_weights(MODEL, TensorKinds(("variance",)).encode_metadata()))
     commit(fleet, "model", "set", "--file", path)
     commit(fleet, "members", "update", "--server-learning-rate", RATE, "--server-momentum", MOMENTUM)
-    run_round(workload, None)
-    fleet.kill(*fleet.names)  # An exact change is only in memory.
+    view = run_round(workload, None)
+    fleet.kill(*fleet.names)
+    fleet.start(*fleet.names)
+    assert not run_round(workload, view.round).is_momentum_lost
+
+    fleet.kill(*fleet.names)
+    for delta_path in fleet.directory.rglob("*.delta"):
+        delta_path.unlink()
     fleet.start(*fleet.names)
 
     view = run_round(workload, None)

@@ -65,7 +65,7 @@ def measure_first_round(simulation, trained_count=DENSE_COUNT):
 def test_retry_in_another_encoding_is_the_same_update(monkeypatch, first_ratio, second_ratio, fault):
     with run_fleet(monkeypatch, Precision.COMPACT if first_ratio else Precision.EXACT) as simulation:
         owner, replica = simulation.hosts[:2]
-        monkeypatch.setattr(Updates, "_choose_step_ratio", lambda updates, sample_count: first_ratio)
+        monkeypatch.setattr(Updates, "_choose_step_ratio", lambda updates: first_ratio)
         path = store.get_update_path(update_id := submit_update(simulation, owner))
         first_file = replica.disk.files.read_durable(path)
         if fault:
@@ -74,13 +74,13 @@ def test_retry_in_another_encoding_is_the_same_update(monkeypatch, first_ratio, 
                 owner.disk.files.remove(path)
             owner.start()
             simulation.run_for(1.0)
-        monkeypatch.setattr(Updates, "_choose_step_ratio", lambda updates, sample_count: second_ratio)
+        monkeypatch.setattr(Updates, "_choose_step_ratio", lambda updates: second_ratio)
 
         assert submit_update(simulation, owner) == update_id
 
         assert replica.disk.files.read_durable(path) == first_file
         assert (owner.disk.files.read_durable(path)[:1000] == first_file[:1000]) == (fault != "lost file")
-        monkeypatch.setattr(Updates, "_choose_step_ratio", lambda updates, sample_count: None)
+        monkeypatch.setattr(Updates, "_choose_step_ratio", lambda updates: None)
         for host in simulation.hosts[1:]:
             submit_update(simulation, host)
         view, error = measure_first_round(simulation)

@@ -28,21 +28,21 @@ MAGNITUDES = {
 
 
 @contextlib.contextmanager
-def run_fleet(monkeypatch, weights, precision=Precision.EXACT):
-    """Yield a fleet of 6 peers without trainers. Its sites have a relay's sum, or a single update."""
-    settings = Settings(0.0, 180.0, precision=precision, update_limits=False)
+def run_fleet(monkeypatch, weights, precision=Precision.EXACT, site_sizes=(3, 2, 1), **options):
+    """Yield a fleet without trainers. options are further Settings."""
+    settings = Settings(0.0, 180.0, precision=precision, **{"update_limits": False} | options)
     monkeypatch.setattr(Workload, "_run_trainer", lambda workload, host: asyncio.sleep(0))
     monkeypatch.setattr(fleet, "create_weights", lambda config, value: weights)
-    with Simulation(create_config(create_sites(3, 2, 1), settings=settings)) as simulation:
+    with Simulation(create_config(create_sites(*site_sizes), settings=settings)) as simulation:
         simulation.allow_several_histories()  # The checkers know only the model and the updates of Workload.
         simulation.start_all()
         simulation.run_for(3.0)
         yield simulation
 
 
-def submit_delta(simulation, host, delta, base_round=0):
+def submit_delta(simulation, host, delta, base_round=0, sample_count=10):
     vector = host.peer.layout.decode_delta_file(encode_weights(delta))
-    return simulation.call_peer(host, methodcaller("submit_update", base_round, 10, vector))
+    return simulation.call_peer(host, methodcaller("submit_update", base_round, sample_count, vector))
 
 
 def list_faulty_peers(simulation):
@@ -99,12 +99,12 @@ def test_update_with_negative_zeros_in_a_small_tensor_is_included(monkeypatch, s
 
 
 def break_encoder(monkeypatch, stage, errors):
-    """Add the next of errors to each result of the stage of an update's encoding."""
+    """Add the next of errors to each result of the stage, in the encoding of an update with 10 samples."""
     scale_codes, encode_update = quantization.scale_codes, VectorCodec.encode_update
     measure_range = ChecksumCalculator.measure_range
 
     def encode_wrongly(*arguments):
-        error = next(errors)
+        error = next(errors) if arguments[2] == 10 else 0
         with monkeypatch.context() as patches:
             if stage == "rounding":
                 patches.setattr(
@@ -120,7 +120,7 @@ def break_encoder(monkeypatch, stage, errors):
 
 
 @pytest.mark.parametrize("stage", ["rounding", "checksum"])
-def test_encoding_error_that_repeats_refuses_the_update_and_blames_no_peer(monkeypatch, stage):
+def test_encoding_error_that_repeats_on_one_input_refuses_the_update_and_blames_no_peer(monkeypatch, stage):
     delta = {"weight": np.ones(5000, np.float32)}
     with run_fleet(monkeypatch, delta, Precision.COMPACT) as simulation:
         break_encoder(monkeypatch, stage, itertools.repeat(9))

@@ -1,6 +1,5 @@
 """Converts runs of consecutive chunks between their values and their encoding. No I/O."""
 
-import statistics
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
@@ -15,17 +14,16 @@ from hubfleet.aggregation.manifest import (
     compute_update_digest,
 )
 from hubfleet.codec.checksum import Checksum, ChecksumCalculator
-from hubfleet.codec.chunks import ChunkCodec, Piece
-from hubfleet.codec.quantization import Rounding, compute_site_step_ratio
+from hubfleet.codec.chunks import ChunkCodec, CorruptChunkError, Piece
+from hubfleet.codec.quantization import Rounding, RoundingError
 from hubfleet.codec.recomputation import compute_verified_sum
-from hubfleet.ledger.bitmap import decode_bitmap, has_bit
-from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Update, UpdateKey
+from hubfleet.model.files import encode_weights
+from hubfleet.model.header import extract_header
 from hubfleet.model.layout import Coefficient, Layout
 from hubfleet.runtime.buffers import Buffer
 
-MIN_AVERAGED_SITE_COUNT = 6
-"""Among fewer sites, any one can dominate a round, so none gets a step above the usual one."""
+REFERENCE_VALUE_COUNT = 2**16
 
 
 class WrongSumError(ArithmeticError):
@@ -146,13 +144,13 @@ class VectorCodec:
         return total
 
 
-def choose_site_step_ratio(ledger: Ledger, site_size: int, sample_counts: Sequence[int]) -> float:
-    """Return the step ratio with which the mean of updates with sample_counts leaves a site of site_size peers."""
-    roster, history = ledger.roster, ledger.record.size_history
-    capped = decode_bitmap(history.capped_peers)
-    counts = {peer: count for peer, count in enumerate(history.sample_counts) if not has_bit(capped, peer)}
-    squares = [sum(counts.get(peer, 0) ** 2 for peer in peer_ids) for peer_ids in roster.by_site.values()]
-    squares = [item for item in squares if item]
-    mean_square = statistics.fmean(squares) if len(squares) >= MIN_AVERAGED_SITE_COUNT else 0.0
-    size_ratio = len(roster.members) / len(roster.by_site) / site_size
-    return compute_site_step_ratio(size_ratio, mean_square / sum(count**2 for count in sample_counts))
+def can_encode_reference(step_ratio: float | None) -> bool:
+    """Return whether this machine encodes and decodes a fixed, ordinary update correctly. Blocks."""
+    values = np.random.default_rng(0).standard_normal(REFERENCE_VALUE_COUNT, np.float32)
+    codec = VectorCodec(Layout(extract_header(encode_weights({"weight": values})), ()))
+    chunks = codec.chunk_layout.chunks
+    try:
+        manifest, encoded, _ = codec.encode_update((0, 0), 1, values.tobytes(), {}, step_ratio)
+        return codec.matches_checksum(chunks, codec.decode_pieces(chunks, encoded), manifest.get_checksum())
+    except (RoundingError, CorruptChunkError):
+        return False

@@ -17,6 +17,7 @@ import msgspec
 import numpy as np
 
 from hubfleet.aggregation.imbalance import MAX_GROWTH_RATIO, find_medians, is_imbalanced
+from hubfleet.codec.quantization import MAX_NORM_GROWTH
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, make_bitmap
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Adjustment, Update
@@ -148,6 +149,8 @@ class Limits:
     def from_ledger(cls, ledger: Ledger, updates: Iterable[MeasuredUpdate], layout: Layout) -> Self:
         """Return the limits of the round after ledger.round. Without enrolled peers, no heuristic applies."""
         max_update_norm = ledger.roster.settings.max_update_norm or math.inf
+        if ledger.roster.settings.is_compact:
+            max_update_norm /= MAX_NORM_GROWTH
         if not ledger.roster.settings.has_update_limits:
             return cls(SizeHistory(), (), (), layout.value_count, max_update_norm)
         history = ledger.record.size_history

@@ -189,7 +189,9 @@ class ShardReducer:
         ) -> None:
             total = codec.add_terms(chunks, sums, request.checksum, is_single=not weights)
             if request.server_step:
-                total = apply_server_step(codec, request.server_step, chunks, total, last_chunks)
+                total = apply_server_step(
+                    codec, request.server_step, request.step_ratio, chunks, total, last_chunks
+                )
             run = codec.encode_chunks(chunks, total, rounding)
             if request.server_step and not rounding:
                 cells = codec.calculator.measure_range(chunks.start * codec.chunk_layout.chunk_size, total)

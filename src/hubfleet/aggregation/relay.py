@@ -17,7 +17,7 @@ from typing import TypeAlias
 from hubfleet.aggregation.batch_barrier import BatchBarrier
 from hubfleet.aggregation.batching import group_inputs
 from hubfleet.aggregation.cross_check import CrossChecker
-from hubfleet.aggregation.encoding import WrongSumError, choose_site_step_ratio
+from hubfleet.aggregation.encoding import WrongSumError
 from hubfleet.aggregation.manifest import Manifest
 from hubfleet.aggregation.replica_client import ReplicaClient
 from hubfleet.aggregation.routes import Routes
@@ -25,7 +25,7 @@ from hubfleet.aggregation.transfer import Transfers
 from hubfleet.aggregation.upload import Upload
 from hubfleet.aggregation.vector_store import Entry, VectorKind, VectorStore
 from hubfleet.aggregation.weighted_sum import WeightedSum
-from hubfleet.codec.quantization import UPDATE_STEP_RATIO
+from hubfleet.codec.quantization import RELAY_STEP_RATIO, SITE_STEP_RATIO, UPDATE_STEP_RATIO
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.record import UpdateKey
@@ -277,7 +277,7 @@ class Relay:
         try:
             if not await self._cross_checker.check_batch(vector, lambda: self._list_checking_peers(output)):
                 raise WrongSumError("other peers compute another manifest from its inputs")
-            step_ratio = self._choose_step_ratio(vector, output, is_root)
+            step_ratio = self._choose_step_ratio(output, is_root)
             with self._progress.count_as_progress(output.group[0]):
                 vector = await vector.encode(self._vector_store, step_ratio)
             log_progress(Milestone.BATCH_ENCODED)
@@ -294,16 +294,15 @@ class Relay:
                 self._outputs.remove(output)
             self._changed.notify()
 
-    def _choose_step_ratio(self, vector: WeightedSum, output: _Output, is_root: bool) -> float | None:
-        """A single input is rounded again only to leave its site, and any other sum at the step of an update."""
-        context, manifest = self._context, vector.manifest
-        if not context.settings.is_compact or not self._unsummable.isdisjoint(output.inputs):
+    def _choose_step_ratio(self, output: _Output, is_root: bool) -> float | None:
+        """A single input is rounded again only to leave its site. A sum for other sites has the step of an update."""
+        if not self._context.settings.is_compact or not self._unsummable.isdisjoint(output.inputs):
             return None
         if is_root and output.group[1]:
-            return choose_site_step_ratio(
-                context.ledger, len(context.site_peer_ids), [item.sample_count for item in manifest.updates]
-            )
-        return UPDATE_STEP_RATIO if len(output.inputs) > 1 else None
+            return SITE_STEP_RATIO
+        if len(output.inputs) == 1:
+            return None
+        return UPDATE_STEP_RATIO if is_root else RELAY_STEP_RATIO
 
     def _list_checking_peers(self, output: _Output) -> list[int]:
         """The senders are near and already connected. A hub is next, since a site's peers fail together."""

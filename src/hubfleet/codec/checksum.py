@@ -43,7 +43,7 @@ class Checksum(msgspec.Struct, frozen=True, array_like=True):
     level_count: Annotated[int, msgspec.Meta(ge=1, le=2**16)] = 1
     """How often the vector has been rounded since its terms were measured, plus 1."""
     variances: bytes = b""
-    """The expected sum of the squared errors of the compact precision, for each of ChunkCodec.rounded_tensor_names,
+    """The sum of the squared errors of all roundings, for each of ChunkCodec.rounded_tensor_names,
     as little-endian float64. Empty if all are 0."""
 
     @classmethod

@@ -51,7 +51,7 @@ class EncodedChunk(NamedTuple):
     pieces: list[Piece]
     """They have the values that data decodes to."""
     variances: Array
-    """The expected sum of the squared rounding errors, for each of ChunkCodec.rounded_tensor_names."""
+    """The sum of the squared rounding errors, for each of ChunkCodec.rounded_tensor_names."""
 
 
 class ChunkCodec:

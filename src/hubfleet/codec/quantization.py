@@ -14,11 +14,15 @@ from hubfleet.model import arithmetic
 from hubfleet.model.header import Array
 
 UPDATE_STEP_RATIO = 0.25
+RELAY_STEP_RATIO = 0.125
+"""For a sum inside a site, which a deep tree rounds several times."""
 SITE_STEP_RATIO = 1.0
-"""For a site of the mean size."""
-MAX_SITE_STEP_RATIO = 2.0
-"""A batch can be alone in its round, and its error is then that of the round."""
+"""The same for every site, since any batch can dominate its round. See journal/compact-error-above-half.md."""
 CHANGE_STEP_RATIO = 0.5
+MAX_NORM_GROWTH = 1.25
+"""Of a delta, through all roundings of a round. It is usually 1.1, and its expectation is at most 1.17."""
+MIN_AVERAGED_VALUE_COUNT = 1024
+"""Fewer values get a finer step, so that the error of a single one cannot exceed MAX_NORM_GROWTH."""
 MIN_STEP, MAX_STEP = 2.0**-50, 2.0**50
 """Between these, the square of a step is a normal float32."""
 MAX_CODE = 2**14
@@ -38,14 +42,10 @@ class Rounding(NamedTuple):
     """Must differ between the roundings that a sum combines, or their errors are correlated."""
 
 
-def compute_site_step_ratio(size_ratio: float, sample_ratio: float) -> float:
-    """Return a step ratio with which each site adds the same error to the round, so that small sites send few bits.
-
-    The arguments are those of the mean site over those of this one: the number of peers, and the sum of the squared
-    sample counts. The second comes from earlier rounds, so it only keeps a heavy batch from a coarse step.
-    """
-    ratio = SITE_STEP_RATIO * math.sqrt(min(size_ratio, max(1.0, sample_ratio)))
-    return min(max(ratio, UPDATE_STEP_RATIO), MAX_SITE_STEP_RATIO)
+def compute_step(values: Array, step_ratio: float) -> float:
+    is_float64 = values.dtype == np.float64
+    norm = (arithmetic.measure_float64_norm if is_float64 else arithmetic.measure_float32_norm)(values)
+    return norm * max(step_ratio / math.sqrt(max(len(values), MIN_AVERAGED_VALUE_COUNT)), 2 / MAX_CODE)
 
 
 def choose_step(values: Array, step_ratio: float) -> float | None:
@@ -53,10 +53,7 @@ def choose_step(values: Array, step_ratio: float) -> float | None:
 
     It has 8 significant bits, so its product with a code is exact in float32 on every processor.
     """
-    is_float64 = values.dtype == np.float64
-    norm = (arithmetic.measure_float64_norm if is_float64 else arithmetic.measure_float32_norm)(values)
-    step = norm * max(step_ratio / math.sqrt(len(values)), 2 / MAX_CODE)
-    if not MIN_STEP <= step <= MAX_STEP:
+    if not MIN_STEP <= (step := compute_step(values, step_ratio)) <= MAX_STEP:
         return None
     return float((np.float32(step).view(np.uint32) & _STEP_MASK).view(np.float32))
 
@@ -74,12 +71,12 @@ def _generate_dither_table() -> Array:
 
 
 def round_values(values: Array, step: float, rng: np.random.Generator, codes: Array) -> float:
-    """Fill the int16 codes, and return the expected sum of the squared errors. A zero stays zero. Raises RoundingError.
+    """Fill the int16 codes, and return the sum of the squared errors. A zero stays zero. Raises RoundingError.
 
     The upper 16 bits of a value's dither are the sum of two random windows of a table, and the lower bits are drawn
     once per block. So each dither is uniform, and independent of those of any other rounding.
     """
-    variance, table = 0.0, _generate_dither_table()
+    squared_error, table = 0.0, _generate_dither_table()
     for block in arithmetic.iterate_blocks(len(values)):
         inputs, (first, second, lower_bits) = values[block], rng.random(3).tolist()
         windows = [table[int(item * _DITHER_PERIOD) :][: len(inputs)] for item in (first, second)]
@@ -94,6 +91,6 @@ def round_values(values: Array, step: float, rng: np.random.Generator, codes: Ar
         residuals = np.abs(scratch, out=scratch)
         if not (residual := float(residuals[residuals.argmax()])) <= _MAX_RESIDUAL_STEPS * step:
             raise RoundingError(f"a rounding to the step {step:g} has the residual {residual:g}")
-        # A value at the distances a and step - a from its two neighbours has the variance a * (step - a).
-        variance += float(residuals.dot(np.subtract(step, residuals, out=dither)))
-    return max(variance, 0.0)
+        # The expectation can be far from this sum if few values have an error, as in a sparse or a rounded input.
+        squared_error += float(residuals.dot(residuals))
+    return squared_error

@@ -195,7 +195,11 @@ class ChunkServer:
         if data is None and key == self.pinned_key and not self._store.has_model(*key):
             read = partial(self._context.disk.read, LATEST_MODEL_PATH, request.offset, request.size)
             data = await self._context.disk.run(read)
-        if data is None and request.is_delta and (file := self.list_delta_files().get(request.round)):
+        if (
+            data is None
+            and request.is_delta
+            and (file := self.list_delta_files().get(request.round) or await self._store.find_delta(*key))
+        ):
             self._store.check_responsive()
             data = await self._store.run_on_disk(
                 partial(self._store.files.read, file.name, request.offset, request.size)

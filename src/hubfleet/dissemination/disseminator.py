@@ -28,7 +28,7 @@ from hubfleet.dissemination.remote_source import RemoteSourceSearch
 from hubfleet.dissemination.target import EMPTY_DELTA, Target
 from hubfleet.dissemination.target_selection import TargetSelector
 from hubfleet.ledger.bitmap import encode_bitmap, make_bitmap
-from hubfleet.ledger.record import Commit, EncodedRecord
+from hubfleet.ledger.record import Commit, EncodedRecord, LastChange
 from hubfleet.overlay.links import Links
 from hubfleet.overlay.plan import CandidateDelta, CandidateProgress, CandidateResult, CurrentPlan
 from hubfleet.runtime.buffers import Buffer
@@ -65,9 +65,11 @@ class ModelDisseminator:
         calculator: ChecksumCalculator,
         report_error: Callable[[OSError], None],
         get_excluded_sources: Callable[[], set[int]],
+        check_space: Callable[[int], None],
     ) -> None:
         """report_error is told when a model cannot be written. get_excluded_sources returns the neighbours that
-        report a slow link or a fault. From another site, they serve only after a stall.
+        report a slow link or a fault. From another site, they serve only after a stall. check_space blocks, and
+        raises OSError if that many more bytes would take the space that voting needs.
         """
         self.held: Commit | None = None
         """The latest committed round whose record and model are durable here."""
@@ -82,6 +84,9 @@ class ModelDisseminator:
         self._codec = ChunkCodec(calculator.layout, calculator.chunk_size)
         self._report_error = report_error
         self._get_excluded_sources = get_excluded_sources
+        self._check_space = check_space
+        self._last_step: DeltaStep | None = None
+        """Of the latest non-empty delta that this peer has added."""
         self._changed = Signal(context.ledger_changed, store.changed)
         self._candidate: _CandidateState | None = None
         self._proposal: EncodedRecord | None = None
@@ -221,6 +226,10 @@ class ModelDisseminator:
         context, estimator = self._context, self.idle_estimator
         while True:
             if held := self.held:
+                if (step := self._last_step) and context.ledger.last_change == LastChange(
+                    step.round, step.delta
+                ):
+                    await self._save_change(step)  # Its round may have turned the momentum on.
                 await self._store.shorten_chain(held.round, held.record.body.model.sha256)
                 if held is self.held and context.settings.is_compact and estimator.collection_seconds:
                     await self.held_changed.wait(max(0.0, estimator.idle_time - get_time()))
@@ -421,6 +430,20 @@ class ModelDisseminator:
         if is_small_delta(step.delta, step.model) and (len(delta) or follows_delta):
             with suppress(OSError):
                 await save_delta()
+        if len(delta):
+            self._last_step = step
+            await self._save_change(step)
+
+    async def _save_change(self, step: DeltaStep) -> None:
+        """With momentum, the next round adds the delta of step again, also after a restart of every peer."""
+        buffer = self.server.buffers.get((step.round, step.delta.sha256))
+        is_stored = (step.round, step.model.sha256) in self._store.deltas.files
+        if self._context.settings.server_momentum and buffer and not is_stored:
+            try:
+                await self._store.run_on_disk(partial(self._check_space, len(buffer.data)))
+                await self._store.save_delta(step, buffer.data, self._codec.layout.kinds)
+            except OSError as error:  # The other peers' copies serve.
+                logger.warning("cannot store the change of round %d for the momentum: %s", step.round, error)
 
     async def _finish_skipped_round(self, target: Target, delta: ModelBuffer) -> None:
         """Only store the delta. The next round that this peer holds is computed from it, and so verifies it."""

@@ -14,7 +14,8 @@ import numpy as np
 
 from hubfleet.codec.addition import ModelAdder, WrongModelError
 from hubfleet.codec.chunks import ChunkCodec
-from hubfleet.ledger.record import EncodedRecord, ModelManifest, RoundNumber
+from hubfleet.ledger.ledger import Ledger
+from hubfleet.ledger.record import ModelManifest, RoundNumber
 from hubfleet.model.header import extract_header
 from hubfleet.model.kinds import TensorKinds
 from hubfleet.model.layout import Layout
@@ -118,12 +119,17 @@ class DeltaIndex:
     def list_checkpoints(self, needed_models: Iterable[ModelKey]) -> set[ModelKey]:
         return {chain[0].parent_key for chain in map(self.list_chain, needed_models) if chain}
 
-    def pop_obsolete_names(self, needed_models: Collection[ModelKey], latest: EncodedRecord) -> list[str]:
-        """Remove the files that neither needed_models nor a catch-up uses from the index."""
+    def pop_obsolete_names(self, needed_models: Collection[ModelKey], ledger: Ledger) -> list[str]:
+        """Remove the files that neither needed_models, the server momentum nor a catch-up uses from the index."""
+        latest, last_change = ledger.record, ledger.last_change
         kept = {item for key in needed_models for item in self.list_chain(key)}
         checkpoints = self.list_checkpoints(needed_models)
         self.derived, total_size = {item.key for item in kept}, 0
         for item in sorted(self.files.values(), reverse=True):
+            if ledger.roster.settings.server_momentum and item.round > latest.round:
+                kept.add(item)  # It may commit.
+            if last_change and item.key == (last_change.round, latest.body.model.sha256):
+                kept.add(item)  # The empty rounds since then have its model.
             total_size += item.size
             if total_size < latest.body.model.size and item.round > latest.round - MAX_CATCH_UP_ROUND_COUNT:
                 kept.add(item)

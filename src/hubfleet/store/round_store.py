@@ -557,6 +557,15 @@ class RoundStore:
         """Raises OSError."""
         return await self.run_on_disk(lambda: deltas.read_trailer(self.files, file).step)
 
+    async def find_delta(self, round_number: int, delta_sha256: bytes) -> DeltaFile | None:
+        """Return the readable file of a delta, whether or not the deltas of the later rounds are stored."""
+        for file in [item for item in self.deltas.files.values() if item.round == round_number]:
+            self.check_responsive()
+            with suppress(OSError):
+                if (await self.read_step(file)).delta.sha256 == delta_sha256:
+                    return file
+        return None
+
     def is_derived(self, round_number: int) -> bool:
         return any((round_number, sha256) in self.deltas.derived for sha256 in self.list_models(round_number))
 
@@ -590,9 +599,7 @@ class RoundStore:
     async def remove_obsolete_deltas(self) -> None:
         """Delete the deltas and checkpoints that no stored model and no catch-up needs."""
         async with self._model_lock:
-            if names := self.deltas.pop_obsolete_names(
-                self._list_derived_models(), self._context.ledger.record
-            ):
+            if names := self.deltas.pop_obsolete_names(self._list_derived_models(), self._context.ledger):
                 try:
                     await self.run_on_disk(partial(self.files.remove, names))
                 except OSError as error:  # The next start finds them again.

@@ -3,11 +3,11 @@
 import math
 from functools import partial
 
-from hubfleet.aggregation.encoding import choose_site_step_ratio
+from hubfleet.aggregation.encoding import can_encode_reference
 from hubfleet.aggregation.manifest import MAX_METRIC_COUNT, MAX_METRIC_NAME_LENGTH, Metrics
 from hubfleet.aggregation.vector_files import WrongEncodingError
 from hubfleet.aggregation.vector_store import Entry, VectorKind, VectorStore
-from hubfleet.codec.quantization import UPDATE_STEP_RATIO, RoundingError
+from hubfleet.codec.quantization import SITE_STEP_RATIO, UPDATE_STEP_RATIO, RoundingError
 from hubfleet.context import PeerContext
 from hubfleet.errors import ConflictError, InvalidUpdateError, NotFoundError, UnavailableError
 from hubfleet.ledger.record import LOST_REASON, MAX_SAMPLE_COUNT, Update, parse_update_key
@@ -46,16 +46,18 @@ class Updates:
     async def submit(self, base_round: int, sample_count: int, vector: Buffer, metrics: Metrics) -> str:
         """base_round must not be above the ledger's round.
 
-        The encoding is deterministic, so an error that repeats follows from vector, and any other from this machine.
+        An encoding error follows from vector if it repeats, and only for vector. Any other is a fault of this peer.
         """
         _check_numbers(base_round, sample_count, metrics)
-        step_ratio, previous_error = self._choose_step_ratio(sample_count), None
+        step_ratio, previous_error = self._choose_step_ratio(), None
         while True:
             try:
                 update_id = await self._store_update(base_round, sample_count, vector, metrics, step_ratio)
                 break
             except (RoundingError, WrongEncodingError) as error:
-                if str(error) == previous_error:
+                if str(error) == previous_error and await self._context.disk.run(
+                    partial(can_encode_reference, step_ratio)
+                ):
                     raise InvalidUpdateError(f"the update cannot be encoded: {error}") from error
                 if previous_error:
                     self._context.faults.report_own_fault(error)
@@ -100,13 +102,13 @@ class Updates:
             raise InvalidUpdateError(f"the update for base_round {base_round} was rejected as lost")
         return update.id
 
-    def _choose_step_ratio(self, sample_count: int) -> float | None:
+    def _choose_step_ratio(self) -> float | None:
         """The second copy of a box that is alone in its site is that site's batch."""
         context = self._context
         if not context.settings.is_compact:
             return None
         is_alone = len(context.site_peer_ids) == 1
-        return choose_site_step_ratio(context.ledger, 1, [sample_count]) if is_alone else UPDATE_STEP_RATIO
+        return SITE_STEP_RATIO if is_alone else UPDATE_STEP_RATIO
 
     def _check_pending(self, update: Update, is_repetition: bool) -> None:
         """Raise unless update repeats a pending update, or this peer can take a new one."""

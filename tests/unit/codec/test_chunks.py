@@ -96,10 +96,9 @@ def test_every_tensor_is_exact_or_within_its_stated_error(tensors, chunk_size, s
         if step_ratio and is_roundable:
             squares = np.square(expected, dtype=float).sum()
             assert not decoded[name][expected == 0].any()
-            assert variances[name] <= step_ratio**2 / 4 * squares * 1.001
-            # Few values of a sparse tensor have any error, so its sum varies by their squared steps.
-            limit = 1.2 * variances[name] + 100 * step_ratio**2 * squares / expected.size
-            assert np.square(decoded[name].astype(float) - expected).sum() <= limit
+            squared_error = np.square(decoded[name].astype(float) - expected).sum()
+            assert squared_error == pytest.approx(variances[name], rel=1e-4, abs=1e-40)
+            assert squared_error <= 1.05 * step_ratio**2 / 4 * squares
         else:
             assert np.array_equal(decoded[name], expected)
             assert not variances.get(name)
@@ -113,10 +112,23 @@ def test_rounding_is_unbiased_and_has_the_stated_variance(kind, step_ratio):
     results = [
         transfer_vector(codec, values.tobytes(), Rounding(step_ratio, bytes([n]))) for n in range(count)
     ]
-    errors, variance = np.array([item[0]["a"] for item in results], float) - values, results[0][2]["a"]
+    errors = np.array([item[0]["a"] for item in results], float) - values
+    variance = np.mean([item[2]["a"] for item in results])
 
-    assert np.square(errors).sum() / count == pytest.approx(variance, rel=0.05)
+    assert np.square(errors).sum() / count == pytest.approx(variance, rel=1e-4)
     assert np.square(errors.mean(axis=0)).sum() == pytest.approx(variance / count, rel=0.2)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_stated_error_of_a_rounded_input_is_the_actual_one(seed):
+    """The momentum of a tensor that no update changes is close to the multiples of its next step."""
+    codec, values = (
+        create_codec({"a": np.zeros(LENGTH, np.float32)}),
+        np.random.default_rng(seed).normal(size=LENGTH),
+    )
+    change = 0.9 * transfer_vector(codec, values.astype(np.float32).tobytes(), Rounding(0.22, b"1"))[0]["a"]
+    decoded, _, variances = transfer_vector(codec, change.tobytes(), Rounding(0.22, b"2"))
+    assert np.square(decoded["a"] - change, dtype=float).sum() == pytest.approx(variances["a"], rel=1e-4)
 
 
 def test_small_steady_step_beside_a_large_one_adds_up_over_1000_rounds():

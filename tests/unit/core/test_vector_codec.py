@@ -1,17 +1,21 @@
-"""An update's encodings, the errors that a sum of them reports, and the step of a site."""
-
-import math
-from types import SimpleNamespace
+"""An update's encodings, the errors that a sum of them reports, and the size of those errors."""
 
 import numpy as np
 import pytest
 
-from hubfleet.aggregation.encoding import VectorCodec, WrongSumError, choose_site_step_ratio
+from hubfleet.aggregation.encoding import VectorCodec, WrongSumError
 from hubfleet.codec.checksum import combine_checksums, join_checksums
 from hubfleet.codec.error_bounds import decode_error_bounds, encode_error_bounds
-from hubfleet.codec.quantization import Rounding
-from hubfleet.ledger.bitmap import encode_bitmap
-from hubfleet.ledger.size_history import SizeHistory
+from hubfleet.codec.quantization import (
+    CHANGE_STEP_RATIO,
+    MAX_NORM_GROWTH,
+    RELAY_STEP_RATIO,
+    SITE_STEP_RATIO,
+    UPDATE_STEP_RATIO,
+    Rounding,
+    choose_step,
+    round_values,
+)
 from hubfleet.model.files import encode_weights
 from hubfleet.model.header import extract_header
 from hubfleet.model.layout import Layout
@@ -82,50 +86,24 @@ def test_error_bounds_of_a_rounded_sum_of_rounded_updates_are_its_errors(seed, s
         np.testing.assert_array_equal(actual[name], expected[name])
 
 
-def create_ledger(sites, capped_peers=0):
-    """sites has the sample count of each peer in the earlier rounds."""
-    peer_ids = iter(range(1000))
-    by_site = {index: [next(peer_ids) for _ in site] for index, site in enumerate(sites)}
-    counts = tuple(count for site in sites for count in site)
-    history = SizeHistory(counts, capped_peers=encode_bitmap(capped_peers))
-    return SimpleNamespace(
-        roster=SimpleNamespace(members=counts, by_site=by_site), record=SimpleNamespace(size_history=history)
-    )
-
-
-def compute_error_over_change(ledger, sites):
-    """Return the expected RMS error of a round of independent updates, divided by the RMS of its change."""
-    squares = [sum(count**2 for count in site) for site in sites]
-    site_error = np.average(
-        [choose_site_step_ratio(ledger, len(site), site) ** 2 / 6 for site in sites], weights=squares
-    )
-    return math.sqrt((1 + 0.25**2 / 6 + site_error) * (1 + 0.5**2 / 6) - 1)
-
-
-@pytest.mark.parametrize("history_factor", [0, 1, 8])
-@pytest.mark.parametrize(
-    "sites",
-    [[[9] * 3, [9] * 2, [9]], [[50, 1500, 60], [90, 50, 70], [900, 800, 50]], [[9] * 40, *[[9] * 3] * 20]],
-)
-def test_steps_of_the_sites_keep_the_error_of_independent_updates_below_half_of_the_change(
-    sites, history_factor
-):
-    ledger = create_ledger([[history_factor * count for count in site] for site in sites])
-    assert compute_error_over_change(ledger, sites) < 0.5
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a site chooses its step from earlier counts")
-def test_error_is_below_half_of_the_change_when_small_sites_have_most_samples():
-    ledger = create_ledger([[1299, 1466], [483, 1439], [1078, 250], [1120], [1195], [788]])
-    sites = [[380, 541], [654, 75], [324, 369], [1038], [706], [300]]
-    assert compute_error_over_change(ledger, sites) < 0.5
-
-
-def test_small_site_gets_a_coarse_step_unless_it_has_many_samples_and_a_mistaken_count_changes_nothing():
-    ledger = create_ledger([[10**9, *[10] * 6], *[[10] * 8] * 4, [10]], capped_peers=1)
-    assert choose_site_step_ratio(ledger, 1, [10]) == 2
-    assert choose_site_step_ratio(ledger, 1, [100]) == 1
-    assert choose_site_step_ratio(create_ledger([[10] * 8] * 4 + [[10]]), 1, [10]) == 1
+@pytest.mark.parametrize("tree_depth", [1, 2, 3])
+@pytest.mark.parametrize("value_count", [1, 8, 200, 50_000])
+def test_roundings_of_one_batch_stay_within_half_of_its_norm_and_within_the_growth(tree_depth, value_count):
+    """value_count is that of a piece, which a chunk's boundary can make short."""
+    rng = np.random.default_rng(value_count)
+    for _ in range(2 + 2000 // value_count):
+        values = rounded = rng.standard_normal(value_count).astype(np.float32)
+        for step_ratio in (
+            UPDATE_STEP_RATIO,
+            *[RELAY_STEP_RATIO] * (tree_depth - 1),
+            SITE_STEP_RATIO,
+            CHANGE_STEP_RATIO,
+        ):
+            step, codes = choose_step(rounded, step_ratio), np.empty(value_count, np.int16)
+            round_values(rounded, step, rng, codes)
+            rounded = codes * np.float32(step)
+        assert np.linalg.norm(rounded - values) < 0.5 * np.linalg.norm(values)
+        assert np.linalg.norm(rounded) < MAX_NORM_GROWTH * np.linalg.norm(values)
 
 
 @pytest.mark.parametrize(("name", "error"), [("bias", 1e-6), ("variance", 1e-6), ("kernel", 0.1)])

@@ -1,0 +1,62 @@
+"""The rounding errors of a compact round stay within half of its change, and within max_update_norm."""
+
+from operator import methodcaller
+
+import numpy as np
+import pytest
+
+from hubfleet.ledger.roster import Precision
+from hubfleet.model.files import decode_file
+from tests.simulation.test_unusual_deltas import run_fleet, submit_delta
+
+VALUE_COUNT = 50_000
+WEIGHTS = {"weight": np.zeros(VALUE_COUNT, np.float32)}
+
+
+def run_round(simulation, base_round, deltas, sample_counts):
+    """Return the change of the round that includes one of deltas from each host."""
+    for host, delta, count in zip(simulation.hosts, deltas, sample_counts, strict=True):
+        submit_delta(simulation, host, {"weight": delta.astype(np.float32)}, base_round, count)
+    simulation.wait_for_round(base_round + 1, simulation.hosts)
+    assert len(simulation.call_peer(host, methodcaller("get_round", base_round + 1)).updates) == len(deltas)
+    parent, model = (
+        decode_file(simulation.call_peer(host, methodcaller("get_model", base_round + index)))
+        for index in (0, 1)
+    )
+    return model["weight"].astype(np.float64) - parent["weight"]
+
+
+@pytest.mark.parametrize(
+    ("earlier_sites", "sites"),
+    [
+        (
+            [[1299, 1466], [483, 1439], [1078, 250], [1120], [1195], [788]],
+            [[380, 541], [654, 75], [324, 369], [1038], [706], [300]],
+        ),
+        ([[100] * 14, [1500], *[[300]] * 9],) * 2,
+        ([[900] * 14, *[[100]] * 6], [[10] * 14, *[[100]] * 6]),
+    ],
+    ids=["shift", "heavy box", "idle large site"],
+)
+def test_error_is_below_half_of_the_change_when_small_sites_have_most_samples(
+    monkeypatch, earlier_sites, sites
+):
+    rng = np.random.default_rng(0)
+    with run_fleet(
+        monkeypatch, WEIGHTS, Precision.COMPACT, map(len, sites), update_limits=True
+    ) as simulation:
+        for base_round, site_counts in enumerate([earlier_sites, sites]):
+            counts = [count for site in site_counts for count in site]
+            deltas = rng.normal(0, 1e-3, (len(counts), VALUE_COUNT))
+            mean = np.average(deltas, axis=0, weights=counts)
+            error = run_round(simulation, base_round, deltas, counts) - mean
+            assert np.linalg.norm(error) < 0.5 * np.linalg.norm(mean)
+
+
+@pytest.mark.parametrize("norm", [0.999, 100.0])
+@pytest.mark.parametrize("faulty_index", [0, 5], ids=["in a site", "alone"])
+def test_faulty_box_moves_the_parameters_by_at_most_its_share_of_the_bound(monkeypatch, faulty_index, norm):
+    deltas, values = np.zeros((6, VALUE_COUNT)), np.random.default_rng(0).standard_normal(VALUE_COUNT)
+    deltas[faulty_index] = norm * values / np.linalg.norm(values)
+    with run_fleet(monkeypatch, WEIGHTS, Precision.COMPACT, max_update_norm=1.0) as simulation:
+        assert 0.8 / 6 < np.linalg.norm(run_round(simulation, 0, deltas, [10] * 6)) <= 1 / 6
