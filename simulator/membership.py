@@ -28,10 +28,23 @@ class RosterVersion:
 
     def inherit_controls(self, previous: "RosterVersion", change: Change) -> "RosterVersion":
         pins = {} if ALL_SITES in change.pins else previous.pins
+        sites = {host.site for host in self.hosts if host.id not in {item.id for item in change.members}}
+        sites |= {ALL_SITES, *(member.site for member in change.members)}
+        config = {
+            site: dict(values)
+            for site, values in (previous.config if change.config is None else change.config).items()
+        }
+        for site, values in change.config_patch.items():
+            merged = config.get(site, {}) | values
+            config[site] = {key: value for key, value in merged.items() if value is not None}
         return dataclasses.replace(
             self,
-            pins={site: number for site, number in (pins | change.pins).items() if number is not None},
-            config=previous.config if change.config is None else change.config,
+            pins={
+                site: number
+                for site, number in (pins | change.pins).items()
+                if number is not None and site in sites
+            },
+            config=config,
             is_paused=previous.is_paused if change.is_paused is None else change.is_paused,
         )
 

@@ -225,7 +225,11 @@ class Operator:
                 version = membership.pending[data].inherit_controls(
                     membership.versions[-1], entry.signed.decode()
                 )
+                pending = dict(membership.pending) if entry.signed.decode().signer else {}
                 self._install(dataclasses.replace(version, first_round=entry.round + 1))
+                membership.pending |= {  # The admin's changes outlast that of a signing key.
+                    key: item for key, item in pending.items() if not SignedChange(key, b"").decode().signer
+                }
                 for member in entry.signed.decode().members:
                     fleet.all_hosts[member.id].move(member)
                 for request in self.requests:

@@ -37,8 +37,8 @@ class ControlFaults:
 
     def set_config(self, context: FaultContext) -> Steps:
         values = {context.rng.choice(("rate", "epochs")): context.rng.random()}
-        config = context.fleet.membership.versions[-1].config | {self._draw_site(): values}
-        yield from self._submit(may_use_key=True, config=config)
+        patch = {self._draw_site(): {"rate": None, "epochs": None} | values}
+        yield from self._submit(may_use_key=True, config_patch=patch)
 
     def pause_fleet(self, context: FaultContext) -> Steps:
         is_watching = self._resume_time is not None

@@ -175,3 +175,5 @@ class ChangeView(msgspec.Struct, frozen=True, omit_defaults=True):
     round: int | None = None
     """The round whose record holds the change."""
     waiting_for: str | None = None
+    roster_version: int | None = None
+    """The version that results from the committed change."""

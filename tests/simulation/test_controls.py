@@ -289,21 +289,16 @@ def test_heal_ends_a_random_pause_of_any_duration():
 
 
 def test_burst_of_config_changes_costs_no_model_and_no_weight():
-    settings = msgspec.structs.replace(FAST_CONFIG.settings, keep_rounds=3, max_staleness=2)
+    settings = Settings(round_period=0.0, collect_timeout=180.0, keep_rounds=3, max_staleness=2)
     with Simulation(replace(FAST_CONFIG, settings=settings)) as simulation:
         run_to_round(simulation, 4)
-        commit_change(simulation, is_paused=True)
-        views = simulation.history.views
-        for step in range(8):
-            commit_change(simulation, config={ALL_SITES: {"step": step}})
-        resume_round = commit_change(simulation, is_paused=False)
-        trained_rounds = [number for number in sorted(views) if views[number].updates][-3:]
-        for number in trained_rounds:
+        simulation.workload.submit_delays = dict.fromkeys(simulation.hosts, 120.0)
+        change_rounds = [commit_change(simulation, config={ALL_SITES: {"step": step}}) for step in range(8)]
+        for number in (2, 3, 4):
             assert len(simulation.list_round_replicas(number)) >= 5
-        assert simulation.hosts[0].ledger.settled.oldest_base_round <= trained_rounds[-1]
 
-        run_to_round(simulation, resume_round + 2)
-        late = [item for item in views[resume_round + 1].updates if item.base_round == trained_rounds[-1]]
-        assert late
-        assert all(item.weight == item.clip_factor * item.capped_sample_count for item in late)
+        view = run_to_round(simulation, change_rounds[-1] + 1)
+
+        assert [update.base_round for update in view.updates] == [4] * len(simulation.hosts)
+        assert all(item.weight == item.clip_factor * item.capped_sample_count for item in view.updates)
         simulation.finish()

@@ -62,6 +62,7 @@ class ArchiveCopies:
         self._pinned: dict[int, int] = {}
         """For each copy that a hand-over relies on, the last round in which its change can commit."""
         self._pin_time = -math.inf
+        self._roster_version = context.roster.version
         self._inherited_rounds: set[int] = set()
         """The copies that an earlier process or hand-over may have pinned for a change that can still commit."""
         self._has_inherited_surplus = False
@@ -164,6 +165,15 @@ class ArchiveCopies:
                 await asyncio.sleep(min(PAUSE_FACTOR * (get_time() - start_time), interval))
 
     def _on_roster_changed(self) -> None:
+        roster, version = self._context.roster, self._roster_version
+        self._roster_version = roster.version
+        if (
+            roster.admin_version <= version
+        ):  # A removal outlasts the changes of signing keys, and their rounds.
+            self._pinned = {
+                number: limit + roster.version - version for number, limit in self._pinned.items()
+            }
+            return
         for sender in list(self._leases):
             self.resume_confirming(sender)
         self._pinned.clear()

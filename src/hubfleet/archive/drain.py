@@ -53,7 +53,7 @@ class DrainReport:
 
 
 class ArchiveDrain:
-    """One attempt to remove one set of peers. It ends with the next roster change, which releases the pins."""
+    """One attempt to remove one set of peers. It ends with the admin's next change, which releases the pins."""
 
     def __init__(
         self,

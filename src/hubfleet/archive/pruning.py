@@ -86,7 +86,7 @@ class Pruner:
         is_repeated = (
             self._order == change and get_time() - self._order_time < context.settings.failure_timeout
         )
-        if change.pruned_round_count and change.base_version == context.roster.version and not is_repeated:
+        if change.pruned_round_count and change.base_version <= context.roster.version and not is_repeated:
             with suppress(ValueError):  # The commit reports an invalid change.
                 context.ledger.build_roster(signed)
                 self._accept_order(None, PruneOrder(signed, context.rng.getrandbits(63)))
@@ -113,9 +113,11 @@ class Pruner:
 
     def _count_ordered_rounds(self, change: Change) -> int:
         """Return 0 once change cannot commit. A peer with a full disk may be several roster versions behind."""
-        ledger = self._context.ledger
-        is_pending = ledger.roster.version <= change.base_version and ledger.round < change.last_round
-        return (change.pruned_round_count or 0) if is_pending else 0
+        ledger, round_count = self._context.ledger, change.pruned_round_count or 0
+        is_pinned_since = ledger.roster.version > change.base_version and any(
+            number < round_count for number in ledger.roster.pins.values()
+        )
+        return 0 if ledger.is_decided(change) or is_pinned_since else round_count
 
     async def remove_round(
         self, round_number: int, is_removable: Callable[[int], bool], keeps_record: bool = False

@@ -94,6 +94,11 @@ class ChangeCommand:
         client, _ = self.client, self.signer  # A wrong path is reported even if the peer is off.
         return client.get_ledger()
 
+    @cached_property
+    def roster_version(self) -> int:
+        """That of ledger, or of the change that this command has committed. Signing keys may have come between."""
+        return self.ledger.roster.version
+
     def commit_change(self, skips_drain: bool = False, model: bytes = b"", **fields: Any) -> int:
         """Commit a Change of ledger.roster with fields, and return its round. What it waits for goes to stderr.
 
@@ -117,7 +122,8 @@ class ChangeCommand:
                 )
                 if view.round is not None:
                     epoch, version = observed.newest_roster
-                    save_observation(admin, AdminRecord(epoch.generation, (epoch, version + 1), epoch))
+                    self.roster_version = version = view.roster_version or version + 1
+                    save_observation(admin, AdminRecord(epoch.generation, (epoch, version), epoch))
                     return view.round
                 if (waiting_for := str(view.waiting_for)) == UPLOAD_STEP:
                     client.upload_model(model)
@@ -158,7 +164,7 @@ class ChangeCommand:
     def _advance_ledger(self, signed: SignedChange) -> bool:
         """Move ledger to the peer's, if that has outdated signed without another model. Return whether it has."""
         old, new = self.ledger, self.client.get_ledger()
-        is_outdated = new.roster.version > old.roster.version or new.round >= signed.decode().last_round
+        is_outdated = new.is_decided(signed.decode())
         has_same_model = new.roster.replacement_rounds == old.roster.replacement_rounds
         if is_advancing := is_outdated and has_same_model and new.timeline_id == old.timeline_id:
             self.ledger = new

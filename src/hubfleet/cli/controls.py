@@ -1,5 +1,6 @@
 """The commands that control a running fleet: pins, the trainers' config, the pause and signing keys."""
 
+import itertools
 import json
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -15,14 +16,11 @@ from hubfleet.cli.changes import ChangeCommand
 from hubfleet.cli.common import JsonOption, PeerDirectoryOption, escape_text, print_json, print_table
 from hubfleet.cli.option_groups import expand_option_groups
 from hubfleet.errors import ConfigurationError, UnavailableError
-from hubfleet.ledger.change import merge_pins
+from hubfleet.ledger.controls import ConfigPatch, check_config, merge_config, merge_pins
 from hubfleet.ledger.errors import ChangeRefusedError, InvalidSignatureError
-from hubfleet.ledger.roster import ALL_SITES, Config
+from hubfleet.ledger.roster import ALL_SITES
 from hubfleet.provisioning.admin import AdminDirectory
 from hubfleet.provisioning.signing_key import SigningKey
-
-MAX_CONFIG_BYTES = 4096
-"""Of one site's values as JSON, which must fit into an HTTP header."""
 
 NameArgument: TypeAlias = Annotated[str, typer.Argument(metavar="NAME")]
 
@@ -34,14 +32,15 @@ class ControlCommand(ChangeCommand):
     def commit_values(self, result: str, **fields: Any) -> None:
         """A change without an effect is not committed, since the log keeps every change."""
         roster, round_number = self.ledger.roster, None
-        values = fields | {"pins": merge_pins(roster.pins, fields.get("pins", {}))}
+        values: dict[str, Any] = fields | {"pins": merge_pins(roster.pins, fields.get("pins", {}))}
+        values["config"] = merge_config(roster.config, values.pop("config_patch", {}))
         # The encodings differ where the values 1, 1.0 and True do not.
         if msgspec.structs.replace(roster, **values).encoded == roster.encoded:
             self.client.confirm_roster(roster.version)
         else:
             round_number = self.commit_change(**fields)
         if self.as_json:
-            print_json({"round": round_number, "roster_version": roster.version + bool(round_number)})
+            print_json({"round": round_number, "roster_version": self.roster_version})
         else:
             outcome = f"Round {round_number} committed" if round_number else "No change"
             print(escape_text(f"{outcome}: {result}."))
@@ -120,15 +119,13 @@ def parse_assignment(text: str) -> tuple[str, bool | int | float | str]:
     return key, parsed
 
 
-def _commit_config(command: SiteCommand, changed: dict[str, Config]) -> None:
-    merged = command.ledger.roster.config | changed
-    config = {site: values for site, values in sorted(merged.items()) if values}
-    for site, values in config.items():
-        if (size := len(json.dumps(config.get(ALL_SITES, {}) | values))) > MAX_CONFIG_BYTES:
-            raise ConfigurationError(
-                f"the config of {site or 'all sites'} has {size} bytes as JSON, and the limit is {MAX_CONFIG_BYTES}"
-            )
-    command.commit_values("the trainers have this config", config=config)
+def _commit_config(command: SiteCommand, patch: ConfigPatch) -> None:
+    config = command.ledger.roster.config
+    try:
+        check_config(config, merge_config(config, patch))
+    except ValueError as error:
+        raise ConfigurationError(str(error)) from None
+    command.commit_values("the trainers have this config", config_patch=patch)
 
 
 @config_group.command("set")
@@ -137,8 +134,8 @@ def set_config(
     assignments: Annotated[list[str], typer.Argument(metavar="KEY=VALUE...")], command: SiteCommand
 ) -> None:
     """Set values for all trainers, or override them in a site."""
-    values, config = dict(map(parse_assignment, assignments)), command.ledger.roster.config
-    _commit_config(command, {site: config.get(site, {}) | values for site in command.list_scopes()})
+    values = dict(map(parse_assignment, assignments))
+    _commit_config(command, {site: dict(values) for site in command.list_scopes()})
 
 
 @config_group.command("unset")
@@ -146,12 +143,11 @@ def set_config(
 def unset_config(keys: Annotated[list[str], typer.Argument(metavar="KEY...")], command: SiteCommand) -> None:
     """Remove values of all trainers, or overrides of a site."""
     config = command.ledger.roster.config
-    changed = {site: dict(config.get(site, {})) for site in command.list_scopes(config)}
-    for site, values in changed.items():
-        for key in set(keys):
-            if values.pop(key, None) is None:
-                raise ConfigurationError(f"{key!r} is not set for {site or 'all sites'}")
-    _commit_config(command, changed)
+    sites = command.list_scopes(config)
+    for site, key in itertools.product(sites, keys):
+        if key not in config.get(site, {}):
+            raise ConfigurationError(f"{key!r} is not set for {site or 'all sites'}")
+    _commit_config(command, {site: dict.fromkeys(keys) for site in sites})
 
 
 @config_group.command("show")

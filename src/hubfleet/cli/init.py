@@ -67,6 +67,8 @@ def read_model_file(path: Path) -> bytes:
         return path.read_bytes()
     except OSError as error:
         raise ConfigurationError(f"cannot read the model {path}: {error.strerror}") from error
+    except MemoryError:
+        raise ConfigurationError(f"cannot read the model {path}: it does not fit into memory") from None
 
 
 def print_kinds(kinds: TensorKinds) -> None:

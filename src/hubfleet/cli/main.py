@@ -11,6 +11,7 @@ from typing import Annotated, NamedTuple
 
 import typer
 
+from hubfleet.cli.common import escape_text
 from hubfleet.errors import HubfleetError
 from hubfleet.runtime.shared_stderr import shared_stderr
 from hubfleet.service.limits import BLAS_THREAD_VARIABLE
@@ -85,7 +86,7 @@ def main() -> None:
     try:
         create_application(sys.argv[1:])(prog_name="hubfleet")
     except (HubfleetError, OSError) as error:
-        sys.exit(f"hubfleet: error: {error}")
+        sys.exit(f"hubfleet: error: {escape_text(str(error))}")
     except KeyboardInterrupt:
         sys.exit(128 + signal.SIGINT)
 

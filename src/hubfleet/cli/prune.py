@@ -8,6 +8,7 @@ from hubfleet.cli.changes import ChangeCommand
 from hubfleet.cli.common import print_json
 from hubfleet.cli.option_groups import expand_option_groups
 from hubfleet.errors import ConfigurationError
+from hubfleet.ledger.controls import check_prune, select_pins
 from hubfleet.ledger.ledger import Ledger
 
 
@@ -58,6 +59,9 @@ def choose_oldest_round(ledger: Ledger, before_round: int | None, keep_count: in
         raise ConfigurationError(
             f"the latest round cannot be pruned: --before must be at most {ledger.round}, not {oldest_round}"
         )
-    if (pinned_round := min(ledger.roster.pins.values(), default=oldest_round)) < oldest_round:
-        raise ConfigurationError(f"round {pinned_round} is pinned, so it cannot be pruned")
+    roster = ledger.roster
+    try:
+        check_prune(select_pins(roster.pins, roster.by_site), oldest_round)
+    except ValueError as error:
+        raise ConfigurationError(str(error)) from None
     return max(oldest_round, ledger.roster.pruned_round_count)

@@ -71,11 +71,14 @@ def recover_fleet(
     directories: list[Path] = []
     if is_confirmed:
         output_directory = output_directory or admin.default_output_directory
-        draft, directories = _run_recovery(client, admin, draft, rows, output_directory)
+        draft, directories = _run_recovery(
+            client, admin, draft, rows, output_directory, abandons_newer_history
+        )
+    revoked_keys = draft.list_revoked_keys(abandons_newer_history)
     if as_json:
-        print_json(_build_report(draft, is_confirmed, directories))
+        print_json(_build_report(draft, is_confirmed, directories) | {"revoked_keys": revoked_keys})
     else:
-        print("\n".join(map(escape_text, _describe_recovery(draft, is_confirmed, directories))))
+        print("\n".join(map(escape_text, _describe_recovery(draft, is_confirmed, directories, revoked_keys))))
 
 
 def _print_progress(round_count: int) -> None:
@@ -88,6 +91,7 @@ def _run_recovery(
     preview: RecoveryDraft,
     rows: Sequence[InventoryRow],
     output_directory: Path,
+    abandons_newer_history: bool,
 ) -> tuple[RecoveryDraft, list[Path]]:
     Enrolment(admin, preview.parent, preview.edit.added, output_directory)  # Fails before anything is frozen.
     min_generation = max(time.time_ns() // 10**6, read_record(admin.path).last_generation + 1)
@@ -100,7 +104,9 @@ def _run_recovery(
             enrolment = Enrolment(admin, draft.parent, draft.edit.added, output_directory)
             enrolment.write_directories(draft.members)
         key_generations = enrolment.key_generations if enrolment else {}
-        client.install_recovery(draft.create_installation(order, admin.sign, key_generations))
+        client.install_recovery(
+            draft.create_installation(order, admin.sign, key_generations, abandons_newer_history)
+        )
     except BaseException:
         print_diagnostic("The recovery is unfinished, and survivors may be frozen. Run the command again.")
         if enrolment:
@@ -136,7 +142,7 @@ def _build_report(draft: RecoveryDraft, is_recovered: bool, directories: Sequenc
 
 
 def _describe_recovery(
-    draft: RecoveryDraft, is_recovered: bool, directories: Sequence[Path]
+    draft: RecoveryDraft, is_recovered: bool, directories: Sequence[Path], revoked_keys: Sequence[str]
 ) -> Iterator[str]:
     plan, parent, edit = draft.recovery_status.plan, draft.parent, draft.edit
     yield (
@@ -174,6 +180,11 @@ def _describe_recovery(
     elif absent := set(parent.roster.by_id).difference(plan.survivors):
         names = sorted(parent.roster.list_names(absent))
         yield f"Absent, and still members: {_format_list(names)}. `hubfleet members remove` removes lost ones."
+    if revoked_keys:
+        yield (
+            f"Revoked, as an abandoned round may have done: the signing keys {_format_list(revoked_keys)}. "
+            "`hubfleet keys issue` replaces them."
+        )
     if (max_staleness := edit.settings.max_staleness) != parent.roster.settings.max_staleness:
         yield f"--max-staleness falls to {max_staleness}, which is the limit with the new peers."
     if edit.settings.acknowledgement != parent.roster.settings.acknowledgement:

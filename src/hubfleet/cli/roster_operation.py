@@ -63,7 +63,7 @@ class RosterCommand(ChangeCommand):
 
     def _print_result(self, round_number: int | None, updated: list[str], directories: list[Path]) -> None:
         edit, roster = self.edit, self.ledger.roster
-        version = roster.version + (round_number is not None)
+        version = self.roster_version
         names = {
             "added": [row.name for row in edit.added.values()],
             "removed": [roster.get_name(peer_id) for peer_id in edit.removed],

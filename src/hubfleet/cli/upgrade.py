@@ -20,8 +20,10 @@ SURVEY_SECONDS = 40.0
 @expand_option_groups
 def upgrade_fleet(command: ChangeCommand, version: Annotated[str, typer.Argument(metavar="VERSION")]) -> None:
     """Restart every box into release VERSION, once three quarters of them have staged it. This cannot be undone."""
-    if (release := Release.parse(version)) is None:
-        raise ConfigurationError(f"VERSION must be MAJOR.MINOR.PATCH, such as 0.5.0, not {version!r}")
+    if (release := Release.parse(version)) is None or not any(release):
+        raise ConfigurationError(
+            f"VERSION must be MAJOR.MINOR.PATCH above 0.0.0, such as 0.5.0, not {version!r}"
+        )
     ledger, round_number, unready = command.ledger, None, list[str]()
     current = max(map(decode_release, [b"", *(entry.signed.decode().upgrade for entry in ledger.changes)]))
     if release < current:

@@ -286,6 +286,7 @@ class Round:
     def on_change(self, request: ProposeChange, pending_change: PendingRosterChange, now: float) -> int:
         """Return the number of live voters in the new roster, and accept the change if they are a quorum."""
         is_closing = self._timing.early_close_time < math.inf
+        is_vacant = not self._pending_change or pending_change.displaces(self._pending_change)
         if not pending_change.has_live_quorum(now):
             if self._is_preempted and self.may_raise_ballot:
                 # Phase 1 is repeated above the ballots that peers promised during a partition.
@@ -304,9 +305,9 @@ class Round:
                 )
             if request.was_offered:
                 self._close_by(now + self._settings.heartbeat_interval)
-        elif self._pending_change and self._pending_change.change != request.change:
+        elif self._pending_change and not is_vacant and self._pending_change.change != request.change:
             raise RefusedError("another change is being committed")
-        elif not self._pending_change and not request.is_probe:
+        elif is_vacant and not request.is_probe:
             if self.phase == Phase.ACCEPT:
                 raise RefusedError(f"round {request.round} is already being decided")
             if request.candidate and self._has_dropped_replacement:

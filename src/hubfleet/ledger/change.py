@@ -1,11 +1,19 @@
 """An operator's change of the roster, and the roster that results from it. No I/O."""
 
 import math
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from typing import Annotated, Any, TypeAlias
 
 import msgspec
 
+from hubfleet.ledger.controls import (
+    ConfigPatch,
+    check_config,
+    check_prune,
+    merge_config,
+    merge_pins,
+    select_pins,
+)
 from hubfleet.ledger.epoch import FIRST_EPOCH, Epoch
 from hubfleet.ledger.replacement import Replacement
 from hubfleet.ledger.roster import (
@@ -38,10 +46,14 @@ RoundRange: TypeAlias = tuple[_Count, _Count]
 
 
 class Change(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
-    """Applies to one roster only, and only up to last_round, so that it cannot be replayed."""
+    """Applies to one roster only, and only up to last_round, so that it cannot be replayed.
+
+    With outlasts_key_changes, it also applies to the rosters that signing keys derive from that one.
+    """
 
     base_version: _Count
     base_digest: bytes
+    """Roster.digest, or with outlasts_key_changes, the digest in Roster.admin_base if there is one."""
     last_round: _Count
     members: tuple[Member, ...] = ()
     """The new values of enrolled members, and new members, whose ids count up from Roster.id_count."""
@@ -65,7 +77,7 @@ class Change(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fie
     pins: dict[str, _Count | None] = {}
     """None removes a pin. An entry for ALL_SITES also removes the pins of all sites."""
     config: dict[str, Config] | None = None
-    """Replaces Roster.config."""
+    """Replaces Roster.config. The log keeps every change, so the commands use config_patch."""
     is_paused: bool | None = None
     signing_keys: dict[str, bytes] | None = None
     """Replaces Roster.signing_keys."""
@@ -78,6 +90,25 @@ class Change(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fie
     """Replaces Roster.outbound_only_sites."""
     ends_legacy_rules: bool = False
     """Sets Roster.legacy_change_count, unless that is set. Store versions 1 to 7 never set it."""
+    config_patch: ConfigPatch = {}
+    """Applies after config."""
+
+    @property
+    def is_key_change(self) -> bool:
+        return bool(self.signer) and not self.needs_admin_key
+
+    @property
+    def outlasts_key_changes(self) -> bool:
+        """Whether this change stays valid while those of signing keys commit, so that no key can block the admin."""
+        return not (self.signer or self.timeline) and self.config is None
+
+    def is_superseded(self, roster: Roster) -> bool:
+        """Return whether roster results from this change, or from one that rules it out."""
+        return (roster.admin_version if self.outlasts_key_changes else roster.version) > self.base_version
+
+    def get_last_round(self, version: int) -> int:
+        """Return the last round in which this change can replace version. A key's changes do not use up its time."""
+        return self.last_round + max(0, version - self.base_version)
 
     @property
     def needs_admin_key(self) -> bool:
@@ -86,6 +117,7 @@ class Change(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fie
             *header,
             pins=self.pins,
             config=self.config,
+            config_patch=self.config_patch,
             signer=self.signer,
             ends_legacy_rules=self.ends_legacy_rules,
         )
@@ -107,19 +139,16 @@ class SignedChange(msgspec.Struct, frozen=True, array_like=True):
 
     def decode(self) -> Change:
         """Raises ValueError if data is malformed."""
-        return msgspec.msgpack.decode(self.data, type=Change)
+        try:
+            return msgspec.msgpack.decode(self.data, type=Change)
+        except RecursionError:
+            raise ValueError("the change is nested too deeply") from None
 
 
 class CommittedChange(msgspec.Struct, frozen=True, array_like=True):
     round: _Count
     """The round whose record holds the change. The new roster decides the rounds after it."""
     signed: SignedChange
-
-
-def merge_pins(pins: dict[str, int], changed: Mapping[str, int | None]) -> dict[str, int]:
-    """Return Roster.pins after a Change with the pins changed."""
-    merged = changed if ALL_SITES in changed else {**pins, **changed}
-    return {site: number for site, number in sorted(merged.items()) if number is not None}
 
 
 def count_valid_rounds(settings: Settings) -> int:
@@ -138,12 +167,26 @@ def sign_change(
     """
     last_round = round_number + count_valid_rounds(roster.settings)
     fields.setdefault("ends_legacy_rules", roster.legacy_change_count is None)
-    data = msgspec.msgpack.encode(Change(roster.version, roster.digest, last_round, **fields))
+    change = Change(roster.version, roster.digest, last_round, **fields)
+    if roster.admin_base and change.outlasts_key_changes:
+        change = msgspec.structs.replace(change, base_digest=roster.admin_base[1])
+    data = msgspec.msgpack.encode(change)
     if len(data) > MAX_CHANGE_BYTES:
         raise ValueError(f"the change has {len(data)} bytes, and the limit is {MAX_CHANGE_BYTES}; split it")
     signed = SignedChange(data, sign(SIGNATURE_PURPOSE, data))
-    apply_changes(roster, [CommittedChange(round_number + 1, signed)])
+    apply_new_change(roster, CommittedChange(round_number + 1, signed))
     return signed
+
+
+def apply_new_change(roster: Roster, entry: CommittedChange) -> Roster:
+    """Like apply_changes, for a change that has not committed. Only such a change must satisfy today's limits."""
+    result, change = apply_changes(roster, [entry]), entry.signed.decode()
+    if change.config is not None or change.config_patch:
+        check_config(roster.config, result.config)
+    for site, number in change.pins.items():
+        if number is not None and site != ALL_SITES and site not in result.by_site:
+            raise ValueError(f"no site is named {site!r}")
+    return result
 
 
 def apply_changes(roster: Roster, entries: Sequence[CommittedChange]) -> Roster:
@@ -157,13 +200,14 @@ def apply_changes(roster: Roster, entries: Sequence[CommittedChange]) -> Roster:
     for index, entry in enumerate(entries):
         change = entry.signed.decode()
         version = roster.version + index
-        if change.base_version != version or (index == 0 and change.base_digest != roster.digest):
+        is_current = change.base_version == version and (index > 0 or change.base_digest == roster.digest)
+        if not (is_current or draft.has_only_key_changes_since(change)):
             raise ValueError(
                 f"the change was signed for roster version {change.base_version}, "
                 f"which is not the current roster (version {version})"
             )
-        if entry.round > change.last_round:
-            raise ValueError(f"the change expired with round {change.last_round}")
+        if entry.round > (last_round := change.get_last_round(version)):
+            raise ValueError(f"the change expired with round {last_round}")
         draft.apply(change, entry.round)
     return draft.build_roster()
 
@@ -195,6 +239,8 @@ def _apply_controls(roster: Roster, change: Change, round_number: int) -> Roster
         if number < roster.pruned_round_count:  # Ledger.build_roster also refuses an expired round.
             raise ValueError(f"round {number} was pruned")
     values = {name: value for name in _REPLACED_FIELDS if (value := getattr(change, name)) is not None}
+    if change.config_patch:
+        values["config"] = merge_config(values.get("config", roster.config), change.config_patch)
     if (old.keep_rounds, old.keep_every) != (new.keep_rounds, new.keep_every):
         values["expiries"] = roster.expiries + tuple(
             msgspec.structs.replace(expiry, pinned_rounds=tuple(sorted(set(roster.pins.values()))))
@@ -218,6 +264,12 @@ class _Draft:
         self._former_members = list(roster.former_members)
         self._versions = list(roster.list_versions())
         self._key_generations = dict(roster.key_generations)
+
+    def has_only_key_changes_since(self, change: Change) -> bool:
+        if not (change.outlasts_key_changes and self._roster.admin_base):
+            return False
+        version, digest = self._roster.admin_base
+        return change.base_digest == digest and version <= change.base_version < len(self._versions)
 
     def apply(self, change: Change, round_number: int) -> None:
         self._roster = roster = _apply_controls(self._roster, change, round_number)
@@ -247,14 +299,15 @@ class _Draft:
             if generation < self._key_generations.get(peer_id, 0):
                 raise ValueError(f"the key generation of peer {peer_id} cannot decrease to {generation}")
             self._key_generations[peer_id] = generation
+        if roster.legacy_change_count is not None:
+            self._roster = roster = self._apply_version_8_rules(change)
         if (count := change.pruned_round_count) is not None:
             if not roster.pruned_round_count <= count < round_number:
                 raise ValueError(
                     f"pruned_round_count must be from {roster.pruned_round_count} to {round_number - 1}, "
                     f"not {count}"
                 )
-            if (pinned_round := min(roster.pins.values(), default=count)) < count:
-                raise ValueError(f"round {pinned_round} is pinned, so it cannot be pruned")
+            check_prune(roster.pins, count)
             base_round = msgspec.structs.replace(
                 roster, versions=tuple(self._versions)
             ).find_oldest_base_round(round_number)
@@ -264,6 +317,15 @@ class _Draft:
                 roster, pruned_round_count=count, kept_record_count=kept_count
             )
         self._versions.append(VersionParameters(round_number + 1, id_count, roster.settings.max_staleness))
+
+    def _apply_version_8_rules(self, change: Change) -> Roster:
+        roster, pins = self._roster, self._roster.pins
+        if (change.removed or change.members or change.ends_legacy_rules) and pins:
+            pins = select_pins(pins, {member.site for member in self._members.values()})
+        admin_base = roster.admin_base or (change.base_version, change.base_digest)
+        return msgspec.structs.replace(
+            roster, pins=pins, admin_base=admin_base if change.is_key_change else None
+        )
 
     def _check_enrolled(self, peer_id: int) -> None:
         if peer_id not in self._members:

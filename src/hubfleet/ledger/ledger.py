@@ -6,17 +6,20 @@ Signatures are checked where a change arrives from outside the process: see Peer
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, reduce
 from typing import Self
 
 from hubfleet.ledger.ancestry import Ancestry
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap
 from hubfleet.ledger.change import (
+    Change,
     CommittedChange,
     SignedChange,
     apply_changes,
     apply_legacy_changes,
+    apply_new_change,
 )
+from hubfleet.ledger.controls import merge_config, select_config
 from hubfleet.ledger.epoch import FIRST_EPOCH, Epoch
 from hubfleet.ledger.genesis import Checkpoint, Genesis
 from hubfleet.ledger.record import (
@@ -216,10 +219,22 @@ class Ledger:
     def find_config(self, base_round: int, site: str) -> Config:
         """Return the values of site as they were after base_round."""
         version, config = self.roster.get_version(base_round + 1), self.roster.config
-        if any(entry.signed.decode().config is not None for entry in self.changes[version:]):
-            earlier = (entry.signed.decode().config for entry in reversed(self.changes[:version]))
-            config = next((item for item in earlier if item is not None), {})
-        return config.get(ALL_SITES, {}) | config.get(site, {})
+        later = (entry.signed.decode() for entry in self.changes[version:])
+        if any(change.config is not None or change.config_patch for change in later):
+            config, patches = {}, []
+            for change in (entry.signed.decode() for entry in reversed(self.changes[:version])):
+                patches.append(
+                    {key: item for key, item in change.config_patch.items() if key in (ALL_SITES, site)}
+                )
+                if change.config is not None:
+                    config = change.config
+                    break
+            config = reduce(merge_config, filter(None, reversed(patches)), config)
+        return select_config(config, site)
+
+    def is_decided(self, change: Change) -> bool:
+        """Return whether change has committed, or never can."""
+        return change.is_superseded(self.roster) or self.round >= change.get_last_round(self.roster.version)
 
     def find_record_hash(self, round_number: int) -> bytes | None:
         """Return the hash of round_number on this branch, or None if it is later or precedes the ancestry."""
@@ -243,8 +258,10 @@ class Ledger:
 
     def build_roster(self, change: SignedChange | None) -> Roster:
         """Return the roster after a next record with change. Raises ValueError if change is invalid."""
-        roster = apply_changes(self.roster, self._list_entries(change))
-        for number in change.decode().pins.values() if change else ():
+        if change is None:
+            return self.roster
+        roster = apply_new_change(self.roster, CommittedChange(self.round + 1, change))
+        for number in change.decode().pins.values():
             if number is not None and self.is_pruned(number):
                 raise ValueError(f"round {number} was pruned")
         return roster

@@ -244,6 +244,13 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
     legacy_change_count: int | None = None
     """The changes that replay by the rules of store versions 1 to 7, or None if all do. The rounds of the later ones
     do not count towards max_staleness."""
+    admin_base: tuple[int, bytes] | None = None
+    """If a signing key has signed the latest change, the version and the digest after the admin's latest one."""
+
+    @property
+    def admin_version(self) -> int:
+        """The lowest version for which a change of the admin may have been signed."""
+        return self.admin_base[0] if self.admin_base else self.version
 
     def get_sharing_round(self, round_number: int) -> int:
         """Return the round of the pause during which round_number was decided, or else round_number.

@@ -85,11 +85,17 @@ class Changes:
         self._attempts: dict[SignedChange, _Attempt] = {}
         self._changed = Signal(context.ledger_changed, components.follower.heartbeat_received)
         self._ended = Signal(context.ledger_changed)
-        context.roster_changed.subscribe(self._attempts.clear)
+        context.roster_changed.subscribe(self._discard_attempts)
         self._removal: Change | None = None
         """The change that has removed this peer in _removal_round, according to a member."""
         self._removal_round = 0
         context.messenger.admission.denial_callbacks.append(self._on_denied)
+
+    def _discard_attempts(self) -> None:
+        """Keep those of the admin that a signing key's change has overtaken, with their hand-over."""
+        for signed in list(self._attempts):
+            if not (change := signed.decode()).outlasts_key_changes or self._is_decided(change):
+                del self._attempts[signed]
 
     def _on_denied(self, denied: Denied) -> None:
         with suppress(ValueError, msgspec.DecodeError):  # Either field may be empty.
@@ -147,7 +153,7 @@ class Changes:
                     self._attempts.pop(signed, None)
                     raise refusal
                 return ChangeView("pending", waiting_for=attempt.waiting_for)
-        return ChangeView("committed", self._find_round(signed, change))
+        return self._find_outcome(signed, change)
 
     def check_model_size(self, size: int | None) -> None:
         if all(replacement.size != size for replacement, _ in self._list_awaited_uploads()):
@@ -195,24 +201,23 @@ class Changes:
         )
 
     def _is_decided(self, change: Change) -> bool:
-        ledger = self._context.ledger
-        is_in_ledger = ledger.roster.version > change.base_version or ledger.round >= change.last_round
-        return is_in_ledger or change == self._removal
+        return self._context.ledger.is_decided(change) or change == self._removal
 
-    def _find_round(self, signed: SignedChange, change: Change) -> int:
-        """Return the round that committed a decided change. Raises ChangeRefusedError if none did."""
+    def _find_outcome(self, signed: SignedChange, change: Change) -> ChangeView:
+        """Return the view of a decided change. Raises ChangeRefusedError if it has not committed."""
+        ledger = self._context.ledger
+        for index, entry in enumerate(ledger.changes[change.base_version :], change.base_version):
+            if entry.signed.data == signed.data:
+                return ChangeView("committed", entry.round, roster_version=index + 1)
+            if not (change.outlasts_key_changes and entry.signed.decode().is_key_change):
+                raise ChangeRefusedError(
+                    f"the change was signed for roster version {change.base_version}, "
+                    f"and another change replaced that version in round {entry.round}"
+                )
         if change == self._removal:
-            return self._removal_round
-        changes = self._context.ledger.changes
-        if len(changes) <= change.base_version:
-            raise ChangeRefusedError(f"the change expired with round {change.last_round}, uncommitted")
-        entry = changes[change.base_version]
-        if entry.signed.data != signed.data:
-            raise ChangeRefusedError(
-                f"the change was signed for roster version {change.base_version}, "
-                f"and another change replaced that version in round {entry.round}"
-            )
-        return entry.round
+            return ChangeView("committed", self._removal_round)
+        last_round = change.get_last_round(ledger.roster.version)
+        raise ChangeRefusedError(f"the change expired with round {last_round}, uncommitted")
 
     async def _run_attempt(self, change: Change, attempt: _Attempt, skips_drain: bool) -> None:
         drain, refusal = MemberDrain(self._components, attempt.signed, skips_drain), None
@@ -221,7 +226,7 @@ class Changes:
         except ChangeRefusedError as error:
             refusal = error
         ledger = self._context.ledger
-        is_uncommitted = ledger.roster.version == change.base_version and change != self._removal
+        is_uncommitted = not change.is_superseded(ledger.roster) and change != self._removal
         if attempt.offered_round <= ledger.round and is_uncommitted:
             await drain.cancel()
         attempt.refusal, attempt.is_running = refusal, False

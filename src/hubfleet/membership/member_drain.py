@@ -44,7 +44,7 @@ class PrepareChange(Message, frozen=True):
 
 class PreparationState(Message, frozen=True):
     pending_count: int
-    """The number of uncopied updates and unfinished marker writes. 1 if the peer has another roster version."""
+    """The number of uncopied updates and unfinished marker writes. 1 if the change is not for the peer's roster."""
     held_keys: tuple[UpdateKey, ...] = ()
     unreadable_keys: tuple[UpdateKey, ...] = ()
     """The updates that the peer cannot read, and so cannot copy. They are not in pending_count."""
@@ -65,7 +65,7 @@ async def serve_preparation(
         change = context.decode_change(request.change)
     except ValueError as error:
         raise RefusedError(str(error)) from error
-    if context.roster.version != change.base_version:
+    if context.roster.version < change.base_version or change.is_superseded(context.roster):
         return PreparationState(1), b""  # Asked again until one of the two peers has caught up.
     components.vector_store.check_responsive()  # The refusal makes this peer count as unreachable.
     pending: list[Entry] = []

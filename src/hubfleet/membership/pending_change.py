@@ -32,9 +32,14 @@ class PendingRosterChange:
     ) -> None:
         """roster results from applying change to old_roster."""
         self.change = change
+        self.is_key_change = roster.admin_base is not None
         self.changes_membership = roster.bitmap != old_roster.bitmap
         self._roster = roster
         self._liveness = liveness
+
+    def displaces(self, other: "PendingRosterChange") -> bool:
+        """The admin goes first, or a signing key that is in constant use could block its own revocation."""
+        return other.is_key_change and not self.is_key_change
 
     def get_live(self, now: float) -> int:
         """Return the bitmap of the members of the new roster that could vote now."""

@@ -93,6 +93,13 @@ class RecoveryDraft:
             and plan.installed_epoch <= self.parent.epoch
         )
 
+    def list_revoked_keys(self, abandons_newer_history: bool) -> list[str]:
+        """Return the names of the signing keys that the recovery revokes: all, if it may abandon a revocation."""
+        is_complete = self.is_history_complete and not (
+            self.recovery_status.plan.fork or abandons_newer_history
+        )
+        return [] if is_complete else list(self.parent.roster.signing_keys)
+
     def check_history_is_newest(self, record: AdminRecord) -> None:
         """Raise ConflictError if the admin directory or a survivor knows of a roster that parent lacks."""
         parent, (epoch, version) = self.parent, record.newest_roster
@@ -120,7 +127,11 @@ class RecoveryDraft:
         return msgspec.structs.replace(order, signature=sign(FREEZE_PURPOSE, order.encode_signed_fields()))
 
     def create_installation(
-        self, order: FreezeOrder, sign: Signer, key_generations: Mapping[int, int]
+        self,
+        order: FreezeOrder,
+        sign: Signer,
+        key_generations: Mapping[int, int],
+        abandons_newer_history: bool = False,
     ) -> Installation:
         """The draft must be that of the survey which answered order."""
         parent, plan = self.parent, self.recovery_status.plan
@@ -146,6 +157,7 @@ class RecoveryDraft:
             recovery_generation=order.epoch.generation,
             frozen_peers=encode_bitmap(make_bitmap(plan.survivors)),
             replacement=replacement,
+            signing_keys={} if self.list_revoked_keys(abandons_newer_history) else None,
             upgrade=sign_order(Release(0, 0, 0), order.epoch.generation, sign),
         )
         request = InstallRecovery(change, parent.record.hash, model, tuple(plan.unarchived_rounds))

@@ -166,7 +166,8 @@ def validate_settings(settings: Settings, peer_count: int) -> None:
 
     def require(name: str, is_valid: Callable[[float], bool], rule: str, reason: str = "") -> None:
         if (value := getattr(settings, name)) not in (None, msgspec.UNSET) and not is_valid(value):
-            raise ConfigurationError(f"--{name.replace('_', '-')} must be {rule}, not {value:.12g}{reason}")
+            text = f"{value:.12g}" if isinstance(value, float) else value
+            raise ConfigurationError(f"--{name.replace('_', '-')} must be {rule}, not {text}{reason}")
 
     for name in ("round_period", "max_update_norm"):
         require(name, lambda value: 0 <= value < math.inf, "finite and at least 0")

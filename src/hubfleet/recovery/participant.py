@@ -56,6 +56,8 @@ class GetParent(Message, frozen=True):
     voted_record_hash: Digest | None
     known_round: RoundNumber
     """The sender has the record hashes below this round."""
+    known_version: RoundNumber
+    """The Checkpoint has only the changes after this roster version. The whole log may exceed a frame."""
 
 
 class RestoreInitialRound(Message, frozen=True):
@@ -289,7 +291,9 @@ class RecoveryParticipant:
     async def _serve_parent(self, sender: int, request: GetParent, payload: Buffer) -> Reply:
         """A peer that is not frozen may have committed later rounds since its report."""
         parent = self._find_parent(request.voted_record_hash) or self._context.ledger
-        return Checkpoint(parent.to_snapshot(request.known_round), parent.changes), b""
+        return Checkpoint(
+            parent.to_snapshot(request.known_round), parent.changes[request.known_version :]
+        ), b""
 
     async def _serve_installation(self, sender: int, request: InstallRecovery, payload: Buffer) -> Reply:
         """The other survivors fetch the recovered ledger from this peer as they fetch any later round."""

@@ -106,10 +106,13 @@ async def collect_recovery_status(
         if not (own or is_correction):
             check_roster_is_current(context)
     received = await _call_survivor(
-        components, plan.source, GetParent(plan.voted_record_hash, ledger.round), Checkpoint
+        components,
+        plan.source,
+        GetParent(plan.voted_record_hash, ledger.round, ledger.roster.version),
+        Checkpoint,
     )
     try:
-        parent = ledger.skip_to(received.snapshot, received.changes[ledger.roster.version :])
+        parent = ledger.skip_to(received.snapshot, received.changes)
     except ValueError as error:
         raise UnavailableError(f"peer {ledger.roster.get_name(plan.source)}: {error}") from None
     if leaving := sorted(set(plan.survivors).difference(parent.roster.by_id)):

@@ -16,6 +16,7 @@ from hubfleet.errors import ConfigurationError
 from hubfleet.transport.keyring import SIGNATURE_BYTES, Identity, Signature, encode_signed_data
 from hubfleet.transport.tls_identity import parse_identity
 
+MAX_PEM_BYTES = 2**20
 _ECDSA = ec.ECDSA(hashes.SHA256())
 _SCALAR_BYTES = SIGNATURE_BYTES // 2
 _CERTIFICATE_CACHE_SIZE = 256
@@ -134,6 +135,10 @@ def read_key(path: Path) -> ec.EllipticCurvePrivateKey:
 
 def _read_file(path: Path) -> bytes:
     try:
-        return path.read_bytes()
+        with path.open("rb") as file:
+            data = file.read(MAX_PEM_BYTES + 1)
     except OSError as error:
         raise ConfigurationError(f"cannot read {path}: {error.strerror}") from error
+    if len(data) > MAX_PEM_BYTES:
+        raise ConfigurationError(f"{path} has over {MAX_PEM_BYTES} bytes, so it is no key or certificate")
+    return data

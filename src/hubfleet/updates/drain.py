@@ -165,7 +165,7 @@ class UpdateDrain:
         def is_void() -> bool:
             # A removed peer can still adopt a roster from before its removal.
             is_current = not self.may_be_locked_out or self._has_quorum_contact()
-            is_superseded = context.roster.version > lease.roster_version and is_current
+            is_superseded = context.roster.admin_version > lease.roster_version and is_current
             return is_superseded or self._leases.get(lease_id) is not lease
 
         while renewal_time != lease.renewal_time and not is_void():
