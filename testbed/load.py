@@ -129,6 +129,8 @@ class ApiLoad:
     def _run_client(self, state: RunState, name: str) -> None:
         rng = random.Random(f"{self._scenario.seed} {name}")
         base_round = -1
+        if state.history.site_by_peer[name] in self._scenario.load.single_update_sites:
+            return self._submit_update(state, name, 0)
         while state.wait_during_load(lambda after=base_round: state.get_round(name) > after, interval=0.02):
             reported_round = state.get_round(name)
             if reported_round <= base_round:

@@ -104,6 +104,11 @@ class Measurements:
             "included_share_by_site": {
                 site: included_counts[site] / n for site, n in sorted(submitted_counts.items())
             },
+            "included_count_by_site": Counter(
+                history.site_by_peer[update.peer]
+                for view in history.rounds.values()
+                for update in view.updates
+            ),
             "on_time_share_by_site": {site: on_time_counts[site] / n for site, n in slot_counts.items()},
             "updates_per_hour": self._compute_updates_per_hour(),
         }

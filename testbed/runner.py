@@ -155,6 +155,12 @@ def _run_load(state: RunState, scenario: Scenario, sites: list[Site], load: Load
     if history.faults:
         last_round = max(last_round, state.latest_round + 2)
     wait_for_progress(lambda: state.latest_round >= last_round)
+    names = {name for name, site in history.site_by_peer.items() if site in scenario.load.single_update_sites}
+    wait_for_progress(
+        lambda: (
+            bool(history.violations) or names <= {item.peer for item in history.submissions if item.update_id}
+        )
+    )
     state.load_stopped.set()
     history.load_end_time = time.monotonic()
     faults.join()

@@ -78,6 +78,8 @@ class LoadTable(_Table, frozen=True):
     """For the kind "trainer". Only separate machines support "synthetic"."""
     training_seconds: Seconds = 0.5
     """An API client waits a random time of up to this before each update."""
+    single_update_sites: tuple[str, ...] = ()
+    """Their API clients submit only for round 0, and the load lasts until that is acknowledged."""
     training_range_seconds: tuple[Seconds, Seconds] = (0.0, 0.0)
     """The seeded trainer of each peer draws its mean training time from this range."""
     hung_share: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0

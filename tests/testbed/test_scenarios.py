@@ -164,3 +164,4 @@ def test_upload_finishes_although_its_queue_outlasts_the_request_timeout() -> No
     report = run_scenario(build_command("very-slow-site", *overrides, "deadlines.settle=420"))
 
     assert report["included_share"] == 1
+    assert report["included_count_by_site"]["slow"] == 2

@@ -33,7 +33,7 @@ from hubfleet.overlay.failure_detector import FailureDetector
 from hubfleet.overlay.hub_groups import list_upload_hubs
 from hubfleet.overlay.plan import CurrentPlan
 from hubfleet.runtime.milestones import Milestone, log_milestone
-from hubfleet.runtime.tasks import Signal, get_time
+from hubfleet.runtime.tasks import Signal, get_time, run_until_first
 
 logger = logging.getLogger(__name__)
 
@@ -321,8 +321,21 @@ class Relay:
             )
             on_delivered()
         if is_root:
-            output.upload = Upload(self._context, self._current_plan, self._transfers, self._detector, vector)
-            return await output.upload.run(on_delivered)
+            upload = Upload(self._context, self._current_plan, self._transfers, self._detector, vector)
+            output.upload = upload
+            bypassed = self._routes.get_tree(group[0]).list_upstream(set()) if group[1] else []
+            result: list[UpdateKey] | None = await run_until_first(
+                upload.run(on_delivered),
+                self._replica_client.wait_for_relay(
+                    vector,
+                    VectorKind.BATCH,
+                    bypassed,
+                    lambda: 0 if output.is_delivered else upload.remaining_share,
+                ),
+            )
+            if result is not None:
+                return result
+            output.upload = None
         # When nobody is left upstream, this peer is the root, and waits for the whole site instead.
         while upstream := self._routes.get_tree(group[0]).list_upstream(self._routes.get_skipped()):
             if conflicts := await self._replica_client.keep_vector(

@@ -1,11 +1,13 @@
 """Keeps a whole vector on one other peer, for as long as that peer moves it towards the hubs."""
 
 import asyncio
+import itertools
 import logging
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from typing import NoReturn
 
-from hubfleet.aggregation.progress import StallMonitor
+from hubfleet.aggregation.progress import CONGESTED_LAN_SECONDS, StallError, StallMonitor
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.transfer import SETTLED_REASON, Transfers
 from hubfleet.aggregation.vector_store import Entry, VectorKind
@@ -117,6 +119,35 @@ class ReplicaClient:
                 self._routes.suspect(replica, error, start_time)
             return []
 
+    async def wait_for_relay(
+        self,
+        vector: WeightedSum,
+        kind: VectorKind,
+        relays: Sequence[int],
+        get_remaining_share: Callable[[], float],
+    ) -> None:
+        """Run beside a transfer over the uplink that bypasses relays. Return once one of them can replace it.
+
+        A relay that was only paused continues its own upload, so that both would take twice as long.
+        """
+        routes = self._routes
+
+        def is_early() -> bool:
+            return get_remaining_share() > 1 / 2
+
+        for relay in itertools.cycle([item for item in relays if not routes.has_stalled(item)]):
+            await asyncio.sleep(self._context.heartbeat_interval)
+            if is_early() and relay not in routes.get_absent_peers():
+                with suppress(OSError):
+                    await self.copy_vector(vector, kind, [relay])
+                    start_time = get_time()
+                    await self.copy_vector(
+                        vector, kind, [relay]
+                    )  # Only an offer, which shows a congested port.
+                    if get_time() - start_time < CONGESTED_LAN_SECONDS and is_early():
+                        return routes.clear_suspicion(relay)
+        await asyncio.get_running_loop().create_future()
+
     async def _wait_for_failure(self, replica: int) -> int:
         """Return replica once it misses its pings in this site, or once a new plan excludes it in another site.
 
@@ -193,7 +224,7 @@ class ReplicaClient:
         start_time = get_time()
         result = await run_until_first(copy_to_first(), copy_to_backup())
         if result is None or result[0] != replica:
-            self._routes.suspect(replica, TimeoutError(), start_time)
+            self._routes.suspect(replica, StallError(), start_time)
         return result or await self.copy_vector(vector, kind, others)
 
     async def probe_peer(self, entry: Entry, peer_id: int) -> bool:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections.abc import Callable, Collection
 
+from hubfleet.aggregation.progress import StallError
 from hubfleet.aggregation.site_tree import SiteTree
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
@@ -41,6 +42,7 @@ class Routes:
         self._links = links
         self._current_plan = current_plan
         self._suspects: dict[int, float] = {}
+        self._stall_end_times: dict[int, float] = {}
         self._trees: dict[tuple[int, int], SiteTree] = {}  # By roster version and base round.
 
     def get_tree(self, base_round: int) -> SiteTree:
@@ -69,20 +71,32 @@ class Routes:
             context.tasks.spawn(send_report(context, plan, ReportSilentPeer(peer_id)))
         timeout = SUSPICION_TIMEOUT_FACTOR * context.settings.failure_timeout
         self._suspects[peer_id] = now + (timeout if is_slow else context.heartbeat_interval)
+        if isinstance(error, StallError):
+            self._stall_end_times[peer_id] = now + timeout
+
+    def clear_suspicion(self, peer_id: int) -> None:
+        self._suspects.pop(peer_id, None)
+
+    def has_stalled(self, peer_id: int) -> bool:
+        return self._stall_end_times.get(peer_id, now := get_time()) > now
 
     def has_timed_out(self, peer_id: int) -> bool:
         """Return whether peer_id is avoided for a timeout, and not only for a quick failure."""
         return self._suspects.get(peer_id, now := get_time()) > now + self._context.heartbeat_interval
 
     def get_skipped(self) -> set[int]:
-        """Return the suspects, and the peers of this site that missed a liveness check which this peer answered."""
-        context, now = self._context, get_time()
+        """Return the suspects and the absent peers."""
+        now = get_time()
         self._suspects = {peer_id: time for peer_id, time in self._suspects.items() if time > now}
-        skipped = set(self._suspects)
+        return {*self._suspects, *self.get_absent_peers()}
+
+    def get_absent_peers(self) -> set[int]:
+        """Return the peers of this site that missed a liveness check which this peer answered."""
+        context = self._context
         live_peers = context.ledger.record.live_peers & ~self._links.search.lost_peers
-        if has_bit(live_peers, context.peer_id):
-            skipped.update(peer_id for peer_id in context.site_peer_ids if not has_bit(live_peers, peer_id))
-        return skipped
+        if not has_bit(live_peers, context.peer_id):
+            return set()
+        return {peer_id for peer_id in context.site_peer_ids if not has_bit(live_peers, peer_id)}
 
     def _get_site(self, peer_id: int) -> str:
         """A peer whose log of changes was damaged can hold an update of an unknown owner, who has no site."""

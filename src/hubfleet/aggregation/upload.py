@@ -240,9 +240,14 @@ class Upload:
                 self._reported_hubs.add((owner, plan.id))
                 site_count = len(self._context.roster.by_site) * len(self._list_hubs(plan)) // len(plan.hubs)
                 self._context.tasks.spawn(send_report(self._context, plan, ReportSlowHub(owner, site_count)))
+        # An exclusion ends with its round, so an upload that spans rounds first sends what no peer has.
+        keeps_confirmed = self.has_missed_round and bool(self._unconfirmed)
         for index, owner in enumerate(self._shard_owners):
             is_overdue = owner in overdue_owners and owner not in plan.hubs and index in self._unconfirmed
-            if has_bit(plan.excluded_peers, owner) or is_overdue:
+            is_excluded = has_bit(plan.excluded_peers, owner) and (
+                index in self._unconfirmed or not keeps_confirmed
+            )
+            if is_excluded or is_overdue:
                 self._shard_owners[index] = planned_hubs[index]
                 self._unconfirmed.add(index)
                 self._last_submission, self._is_link_bound = None, False

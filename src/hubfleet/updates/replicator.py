@@ -195,7 +195,7 @@ class UpdateReplicator:
 
         async def repeat_offer() -> None:
             await self._replica_client.keep_vector(
-                WeightedSum.from_entries([entry]), VectorKind.UPDATE, replicas, on_delivered, may_forward
+                vector, VectorKind.UPDATE, replicas, on_delivered, may_forward
             )
 
         def must_stop() -> bool:
@@ -203,5 +203,22 @@ class UpdateReplicator:
             is_insufficient = bool(entry.pending_rewrite) or not self.has_second_copy(entry)
             return entry.is_unreadable or (is_insufficient and entry in self._confirmed_times)
 
-        await run_until_first(repeat_offer(), self.changed.wait_until(must_stop))
+        def get_remaining_share() -> float:
+            sent_count = max(self._transfers.partial_copies.get(entry, {}).values(), default=0)
+            return (
+                0
+                if entry in self._confirmed_times
+                else 1 - sent_count / max(1, len(entry.chunk_layout.blocks))
+            )
+
+        routes, vector = self._routes, WeightedSum.from_entries([entry])
+        relays = routes.get_tree(entry.manifest.base_round).list_replicas(set())
+        bypassed = (
+            [] if self._context.is_in_site(replicas[0]) else list(filter(routes.may_hold_other_copy, relays))
+        )
+        await run_until_first(
+            repeat_offer(),
+            self.changed.wait_until(must_stop),
+            self._replica_client.wait_for_relay(vector, VectorKind.UPDATE, bypassed, get_remaining_share),
+        )
         return self._confirmed_times.pop(entry, None) is not None
