@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import re
 import shutil
 from contextlib import closing
 from unittest import mock
@@ -168,6 +169,47 @@ def test_file_brings_its_statistics_and_ties_and_a_rollback_restores_the_earlier
     for number, model_hash in hashes.items():
         parse_lines(run_through_peer(fleet, name, "export", "--round", number, "-o", path, "--json"))
         assert hashlib.sha256(path.read_bytes()).hexdigest() == model_hash
+
+
+@pytest.mark.parametrize("has_other_tensors", [False, True])
+def test_replaced_update_is_listed_logged_and_counted_once(tmp_path, has_other_tensors):
+    with closing(
+        OperatedFleet(tmp_path, {"a": 2, "b": 2}, Settings(0.5, 500.0, heartbeat_interval=0.4))
+    ) as fleet:
+        fleet.provision(fleet.names, encode_weights(create_tensors(0)))
+        fleet.start(*fleet.names)
+        fleet.wait_until_voting(*fleet.names)
+        base_round = json.loads(fleet.run_script("hubfleet pause --json"))["round"]
+        fleet.clients["b-1"].wait_for_round(base_round, 60)
+        update_id = fleet.clients["b-1"].submit_update(
+            create_tensors(1), base_round=base_round, sample_count=1
+        )
+        tensors = {"weight": np.ones(3, np.float32)} if has_other_tensors else create_tensors(5)
+        (tmp_path / "new.safetensors").write_bytes(encode_weights(tensors))
+        new_round = json.loads(fleet.run_script("hubfleet model set --file new.safetensors --json"))["round"]
+
+        def count_rejections(name):
+            metrics = fleet.clients[name]._send_request("GET", "/metrics").decode()
+            return float(re.search(r'rejected_updates_total{reason="other"} (\S+)', metrics)[1])
+
+        def list_rejections():
+            rows = map(json.loads, fleet.run_script("hubfleet updates --state rejected --json").splitlines())
+            return [(row["update_id"], row["round"], row["reason"]) for row in rows]
+
+        for name in fleet.names:
+            fleet.clients[name].wait_for_round(new_round, 60)
+        wait_until(lambda: count_rejections("b-1"), "the counter")
+        assert list_rejections() == [(update_id, new_round, "model_replaced")]
+        assert sum(map(count_rejections, fleet.names)) == 1
+
+        update_path = fleet.get_peer_directory("b-1") / "data" / "updates" / update_id
+        wait_until(lambda: not update_path.exists(), "the deletion of the update")
+        for name in ("b-1", "b-2"):
+            fleet.stop(name)
+        fleet.start("b-1")
+        fleet.wait_until_voting("a-1", "b-1")
+        assert wait_until(list_rejections, "the listing") == [(update_id, new_round, "model_replaced")]
+        assert (tmp_path / "b-1.log").read_text().count(f"update {update_id} is rejected") == 1
 
 
 def test_peer_that_has_missed_the_new_model_does_not_refuse_its_update_as_invalid(tmp_path):

@@ -99,6 +99,10 @@ def test_updates_of_a_site_that_returns_much_later_are_rejected(kind, is_pruned)
                 assert (view.state, view.reason) == ("rejected", "model_replaced")
         assert not any(site[0].disk.files.find_inode(store.get_update_path(item)) for item in update_ids)
         assert not site[0].get_status().expired_update_count
+        listed_ids, absent = simulation.call_peer(
+            others[0], lambda peer: peer.components.expiry_log.fetch_replaced_updates(round_number)
+        )
+        assert (set(update_ids) - set(listed_ids), absent) == (set(), [])
         run_to_round(simulation, last_round := simulation.history.latest_round + 1)
         assert len(simulation.history.views[last_round].updates) == len(simulation.hosts)
 

@@ -26,7 +26,9 @@ class CommittingClient:
         return SimpleNamespace(round=self._get_round(), oldest_round=0)
 
     def get_round(self, number):
-        return SimpleNamespace(round=number, updates=[SimpleNamespace(update_id="id")][:number], rejected=[])
+        return SimpleNamespace(
+            round=number, updates=[SimpleNamespace(update_id="id")][:number], rejected=[], is_replaced=False
+        )
 
     def list_held_updates(self):
         return [] if self._get_round() else ["id"]
@@ -61,7 +63,7 @@ def test_missing_round_is_an_error_after_the_other_rounds_are_listed(command, as
     client.get_round_times.return_value = RoundTimes()
     client.get_status.return_value = SimpleNamespace(round=3, oldest_round=1)
     client.get_ledger().roster.all_by_id = {0: SimpleNamespace(name="a", site="a")}
-    monkeypatch.setattr(history.Client, "from_peer_directory", lambda path: client)
+    monkeypatch.setattr(history.Client, "from_peer_directory", lambda *arguments: client)
     monkeypatch.setattr(history, "parse_update_key", lambda update_id: (0, 0))
 
     with pytest.raises(UnavailableError) as caught:

@@ -7,7 +7,7 @@ import msgspec
 from hubfleet.api.client.client import REQUEST_TIMEOUT_SECONDS, ResultT
 from hubfleet.api.client.probing_client import ProbingClient
 from hubfleet.api.formats import FORMATS, FORMATS_HEADER, check_formats
-from hubfleet.api.schema import ExpiredUpdateList, HolderList, Restoration
+from hubfleet.api.schema import ExpiredUpdateList, HolderList, ReplacedUpdateList, Restoration
 from hubfleet.archive.symbol_counter import SymbolMargin
 from hubfleet.errors import HubfleetError, UnavailableError
 from hubfleet.ledger.change import SignedChange
@@ -42,6 +42,10 @@ class AdminClient(ProbingClient):
     def get_record_holders(self, round_number: int) -> list[str]:
         """Like get_holders, for the record alone, which outlasts an expired model."""
         return self._get_json(f"/v1/rounds/{round_number}/record-holders", HolderList).holders
+
+    def list_replaced_updates(self, round_number: int) -> ReplacedUpdateList:
+        """The peer asks every member, so this needs a long request_timeout."""
+        return self._get_json(f"/v1/rounds/{round_number}/replaced-updates", ReplacedUpdateList)
 
     def get_symbol_margin(self, round_number: int) -> SymbolMargin:
         return self._get_json(f"/v1/rounds/{round_number}/symbols", SymbolMargin)

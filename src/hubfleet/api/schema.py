@@ -51,6 +51,12 @@ class ExpiredUpdateList(msgspec.Struct, frozen=True):
     updates: list[Expiry]
 
 
+class ReplacedUpdateList(msgspec.Struct, frozen=True):
+    update_ids: list[str]
+    unreachable: list[str]
+    """The members that did not answer. An update that only they held is missing."""
+
+
 class Acknowledgement(msgspec.Struct, frozen=True):
     update_id: str
 

@@ -17,6 +17,7 @@ from hubfleet.api.admin_client import AdminClient
 from hubfleet.api.client.client import Client, ResultT
 from hubfleet.api.client.probing_client import ProbingClient
 from hubfleet.api.monitoring.views import RoundTimes
+from hubfleet.cli.changes import SURVEY_TIMEOUT_SECONDS
 from hubfleet.cli.common import (
     JsonOption,
     PeerDirectoryOption,
@@ -35,6 +36,7 @@ from hubfleet.errors import (
     UnavailableError,
 )
 from hubfleet.ledger.record import parse_update_key
+from hubfleet.ledger.replacement import REPLACED_REASON
 from hubfleet.ledger.round_report import RoundPhase
 from hubfleet.provisioning.files import replace_path
 from hubfleet.runtime.text import format_list
@@ -178,7 +180,7 @@ def list_updates(
     as_json: JsonOption = False,
 ) -> None:
     """List the updates that rounds included or rejected, the expired ones, and the deferred ones held here."""
-    client = AdminClient.from_peer_directory(peer_directory)
+    client = AdminClient.from_peer_directory(peer_directory, SURVEY_TIMEOUT_SECONDS)
     members = client.get_ledger().roster.all_by_id
     if peer is not None and all(member.name != peer for member in members.values()):
         raise NotFoundError(f"the fleet has no peer {peer!r}")
@@ -322,6 +324,16 @@ def _fetch_rounds(
             missing_rounds.append(round_number)
 
 
+def _fetch_replaced_updates(client: AdminClient, round_number: int) -> list[str]:
+    replaced = client.list_replaced_updates(round_number)
+    if replaced.unreachable:
+        print_diagnostic(
+            f"note: round {round_number} has also rejected any update that only these members held, "
+            f"which did not answer: {escape_text(format_list(replaced.unreachable))}"
+        )
+    return replaced.update_ids
+
+
 def _fetch_updates(
     client: AdminClient,
     state: UpdateState | None,
@@ -350,6 +362,10 @@ def _fetch_updates(
                     UpdateOutcome(UpdateState.REJECTED, view.round, rejection.reason),
                     None,
                 )
+            if view.is_replaced and state in (None, UpdateState.REJECTED):
+                for update_id in _fetch_replaced_updates(client, view.round):
+                    deferred_ids.pop(update_id, None)
+                    yield update_id, UpdateOutcome(UpdateState.REJECTED, view.round, REPLACED_REASON), None
     if state in (None, UpdateState.REJECTED, UpdateState.UNKNOWN):
         for expiry in client.list_expired_updates():
             expiry_round = expiry.report_round  # It can be old, so only an explicit range leaves it out.

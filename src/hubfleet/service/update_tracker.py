@@ -8,6 +8,7 @@ from contextlib import suppress
 from hubfleet.api.metrics import PeerMetrics
 from hubfleet.errors import HubfleetError, PrunedError
 from hubfleet.ledger.record import parse_update_key
+from hubfleet.ledger.replacement import REPLACED_REASON
 from hubfleet.peer.peer import Peer
 from hubfleet.runtime.tasks import get_time, run_concurrently
 from hubfleet.updates.expiry_log import LOSS_REASONS
@@ -32,6 +33,7 @@ class UpdateTracker:
         self._round_arrived = asyncio.Event()
         peer.acknowledgement_callbacks.append(self._add_update)
         peer.components.expiry_log.expired.subscribe(metrics.rejected_updates.labels("expired").inc)
+        peer.components.expiry_log.replaced.subscribe(metrics.rejected_updates.labels("other").inc)
 
     async def run(self) -> None:
         # Two tasks, since finding an outcome in a skipped round waits for other peers.
@@ -40,6 +42,10 @@ class UpdateTracker:
     def _add_update(self, update_id: str, submit_time: float) -> None:
         if update_id not in self._rejected_ids:
             self._submit_times.setdefault(update_id, submit_time)
+            if (
+                key := parse_update_key(update_id)
+            ) and not self._peer.components.context.ledger.settled.is_open(key):
+                self._round_arrived.set()  # No later round need come.
 
     async def _record_arrivals(self) -> None:
         round_number = -1
@@ -69,6 +75,9 @@ class UpdateTracker:
         if update.reason in LOSS_REASONS:  # The local copy may have been damaged, and dropped before.
             del self._submit_times[update_id]
             self._peer.components.expiry_log.report_expiry(update_id, update.reason)
+        elif update.reason == REPLACED_REASON:  # One that was submitted after the replacement has no file.
+            del self._submit_times[update_id]
+            self._peer.components.expiry_log.report_replacement(update_id)
         elif update.round is None or update.state == "rejected":
             del self._submit_times[update_id]
             self._rejected_ids.append(update_id)

@@ -1,8 +1,8 @@
-"""Reports each update that expired, or was rejected as lost, while this peer had a file of it (promise P3).
+"""Reports each update that expired, or was rejected as lost or replaced, while this peer had a file of it (P3).
 
 An update expires only if its owner has lost its own copy, and its later updates have closed the key. No record lists
-it, so only its replicas can know of it. The vector store keeps the file until the outcome is known and reported, and
-a restart in between repeats the report.
+it, nor one whose key a Replacement has closed, so only its replicas can know of it. The vector store keeps the file
+until the outcome is known and reported, and a restart in between repeats the report.
 """
 
 import asyncio
@@ -18,10 +18,11 @@ from hubfleet.context import PeerContext
 from hubfleet.errors import PrunedError, UnavailableError
 from hubfleet.ledger.change import MIN_ROUND_SECONDS
 from hubfleet.ledger.record import LOST_REASON, RoundNumber, parse_update_key
+from hubfleet.ledger.replacement import REPLACED_REASON
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, collect_responses, get_time
 from hubfleet.storage.durable import decode_with_checksum, encode_with_checksum, is_damage, replace_file
-from hubfleet.transport.channel import Message
+from hubfleet.transport.channel import Message, RefusedError
 from hubfleet.transport.messenger import Reply
 from hubfleet.updates.outcomes import UpdateOutcomes
 
@@ -29,6 +30,7 @@ logger = logging.getLogger(__name__)
 
 EXPIRY_LOG_PATH = "expired"
 MAX_EXPIRY_COUNT = 1024
+"""Of the replaced updates, and separately of all others."""
 RECENT_SECONDS = 3600.0
 """How long an expiry counts in StatusView.expired_update_count."""
 LOSS_REASONS = ("expired", LOST_REASON)
@@ -42,7 +44,7 @@ class Expiry(msgspec.Struct, frozen=True):
     update_id: str
     reason: str
     report_round: RoundNumber
-    """The replica's round when it learnt of the expiry."""
+    """The replica's round when it learnt of the expiry. With REPLACED_REASON, the round of the Replacement."""
 
     @property
     def is_certain(self) -> bool:
@@ -51,7 +53,13 @@ class Expiry(msgspec.Struct, frozen=True):
 
 
 class ListExpiries(Message, frozen=True):
-    """Answered with the receiver's log."""
+    """Answered with the receiver's log, without the replaced updates."""
+
+
+class ListReplacedUpdates(Message, frozen=True):
+    """Answered with the ids in the receiver's log that the Replacement of round has rejected."""
+
+    round: RoundNumber
 
 
 class ExpiryLog:
@@ -60,15 +68,20 @@ class ExpiryLog:
     ) -> None:
         self.expired = Signal()
         """Notified once for each certain expiry that is added to the log."""
+        self.replaced = Signal()
+        """Notified once for each replaced update of this peer's own that is added to the log."""
         self._context = context
         self._vector_store = vector_store
         self._history = history
         self._outcomes = outcomes
         self._expiries: dict[str, Expiry] = {}  # The oldest comes first.
+        self._replaced_updates: dict[str, Expiry] = {}
         self._report_times: dict[str, float] = {}
+        self._survey_lock = asyncio.Lock()
         self._is_saved = True
         self._changed = Signal(vector_store.changed)
         context.messenger.serve(ListExpiries, self._serve_list)
+        context.messenger.serve(ListReplacedUpdates, self._serve_replaced_updates)
 
     def count_recent(self) -> int:
         return sum(time > get_time() - RECENT_SECONDS for time in self._report_times.values())
@@ -88,6 +101,9 @@ class ExpiryLog:
         # Monotonic times do not survive a restart. The rounds since a report give a lower bound of its age.
         round_seconds = max(self._context.settings.round_period, MIN_ROUND_SECONDS)
         for expiry in expiries:
+            if expiry.reason == REPLACED_REASON:
+                self._replaced_updates[expiry.update_id] = expiry
+                continue
             self._expiries[expiry.update_id] = expiry
             if expiry.is_certain:
                 round_count = max(0, self._context.ledger.round - expiry.report_round - 1)
@@ -112,6 +128,23 @@ class ExpiryLog:
         self._is_saved = False
         self._changed.notify()
 
+    def report_replacement(self, update_id: str) -> None:
+        """A repeated update_id is ignored. Only the owner logs and counts it, so that the fleet's sum is exact."""
+        key, context = parse_update_key(update_id), self._context
+        assert key is not None
+        if update_id in self._replaced_updates:
+            return
+        round_number = min(item for item in context.roster.replacement_rounds if item > key[1])
+        self._replaced_updates[update_id] = Expiry(update_id, REPLACED_REASON, round_number)
+        if key[0] == context.peer_id:
+            fields = {"event": "update_rejected", "update_id": update_id, "reason": REPLACED_REASON}
+            logger.warning("update %s is rejected: %s", update_id, REPLACED_REASON, extra=fields)
+            self.replaced.notify()
+        if len(self._replaced_updates) > MAX_EXPIRY_COUNT:
+            del self._replaced_updates[next(iter(self._replaced_updates))]
+        self._is_saved = False
+        self._changed.notify()
+
     async def run(self) -> None:
         vector_store, retry_heartbeats = self._vector_store, 1
         while True:
@@ -133,13 +166,15 @@ class ExpiryLog:
                 retry_heartbeats = 1 if is_done else min(2 * retry_heartbeats, MAX_RETRY_HEARTBEATS)
 
     async def _resolve_update(self, update_id: str, open_round: int) -> bool:
-        """Report the update if it expired or is lost. Return False if its outcome cannot be found now."""
+        """Report the update if it expired, is lost or is replaced. Return False if its outcome cannot be found now."""
         key = parse_update_key(update_id)
         assert key is not None
         try:
             reason = (await self._outcomes.find_outcome(update_id, key, open_round)).reason
             if reason in LOSS_REASONS:
                 self.report_expiry(update_id, reason)
+            elif reason == REPLACED_REASON:
+                self.report_replacement(update_id)
         except PrunedError:
             if not self._context.ledger.settled.is_known_settled(key):
                 self.report_expiry(update_id, UNKNOWN_OUTCOME_REASON)
@@ -151,7 +186,8 @@ class ExpiryLog:
     async def _save(self) -> None:
         if self._is_saved:
             return
-        disk, content = self._context.disk, encode_with_checksum(list(self._expiries.values()))
+        disk = self._context.disk
+        content = encode_with_checksum([*self._expiries.values(), *self._replaced_updates.values()])
         self._is_saved = True
         try:
             await disk.run(lambda: replace_file(disk, EXPIRY_LOG_PATH, content))
@@ -165,6 +201,26 @@ class ExpiryLog:
         replies = await collect_responses(peer_ids, fetch_log, MAX_CONCURRENT_REQUESTS)
         remote = {expiry.update_id: expiry for log, _ in replies.values() for expiry in log}
         return list((self._expiries | remote).values())
+
+    async def fetch_replaced_updates(self, round_number: int) -> tuple[list[str], list[int]]:
+        """Return the ids that the Replacement of round_number has rejected, and the members that did not answer."""
+        peer_ids, request = list(self._context.roster.by_id), ListReplacedUpdates(round_number)
+        fetch_ids = partial(self._history.call, request=request, response_type=list[str])
+        async with self._survey_lock:
+            replies = await collect_responses(peer_ids, fetch_ids, MAX_CONCURRENT_REQUESTS)
+        update_ids = {item for log, _ in replies.values() for item in log if parse_update_key(item)}
+        return sorted(update_ids), [peer_id for peer_id in peer_ids if peer_id not in replies]
+
+    async def _serve_replaced_updates(
+        self, sender: int, request: ListReplacedUpdates, payload: Buffer
+    ) -> Reply:
+        ledger, log = self._context.ledger, self._replaced_updates
+        if ledger.round < request.round:
+            raise RefusedError(f"round {request.round} is not known here")
+        for update_id in self._vector_store.closed_entries:  # run may be waiting for the outcome of another.
+            if (key := parse_update_key(update_id)) and ledger.settled.is_unsettled(key):
+                self.report_replacement(update_id)
+        return [update_id for update_id, item in log.items() if item.report_round == request.round], b""
 
     async def _serve_list(self, sender: int, request: ListExpiries, payload: Buffer) -> Reply:
         return list(self._expiries.values()), b""

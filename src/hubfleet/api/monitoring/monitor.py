@@ -12,7 +12,7 @@ from hubfleet.api.monitoring.overview import build_overview, list_sites
 from hubfleet.api.monitoring.round_log import RECENT_ROUND_COUNT, RoundLog
 from hubfleet.api.monitoring.site_traffic import SiteTrafficCounter
 from hubfleet.api.monitoring.views import Health, Overview, RoundTimes, SiteView
-from hubfleet.api.schema import ExpiredUpdateList, Status
+from hubfleet.api.schema import ExpiredUpdateList, ReplacedUpdateList, Status
 from hubfleet.consensus.messages import Condition
 from hubfleet.errors import HubfleetError, UnavailableError
 from hubfleet.peer.peer import Peer
@@ -90,6 +90,14 @@ class FleetMonitor:
         holders = observation.decode_peers(observation.fleet_status.silent_peers)
         holders |= observation.peers_by_condition[Condition.EXPIRED_UPDATE]
         return ExpiredUpdateList(await self._peer.components.expiry_log.fetch_expiries(sorted(holders)))
+
+    async def fetch_replaced_updates(self, round_number: int) -> ReplacedUpdateList:
+        """Ask every member, if round_number has replaced the model. Raises NotFoundError or UnavailableError."""
+        await self._peer.check_committed(round_number)
+        if round_number not in self._context.roster.replacement_rounds:
+            return ReplacedUpdateList([], [])
+        update_ids, peer_ids = await self._peer.components.expiry_log.fetch_replaced_updates(round_number)
+        return ReplacedUpdateList(update_ids, self._context.roster.list_names(peer_ids))
 
     async def _observe_fleet(self) -> Observation:
         fleet_status, components = (

@@ -53,9 +53,14 @@ def list_monitoring_routes(monitor: FleetMonitor) -> list[web.RouteDef]:
     async def list_expired_updates(request: web.Request) -> web.Response:
         return create_json_response(await monitor.fetch_expired_updates())
 
+    async def list_replaced_updates(request: web.Request) -> web.Response:
+        round_number = parse_integer("round", request.match_info["round"], 0, MAX_ROUND_NUMBER, NotFoundError)
+        return create_json_response(await monitor.fetch_replaced_updates(round_number))
+
     return [
         web.get("/v1/health", get_health),
         web.get("/v1/rounds/{round}/times", get_times),
+        web.get("/v1/rounds/{round}/replaced-updates", list_replaced_updates),
         web.get("/v1/sites", list_sites),
         web.get("/v1/expired-updates", list_expired_updates),
         web.get(OVERVIEW_PATH, get_overview),
