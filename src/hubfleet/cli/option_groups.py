@@ -72,7 +72,8 @@ class SettingOptions:
         Option(help="exact (the default), or compact: unbiased rounding, and about a tenth of the bytes."),
     ] = None
     keep_rounds: Annotated[
-        int | None, Option(metavar="N", help="Keep the models of the last N rounds. 0, the default, is all.")
+        int | None,
+        Option(metavar="N", help="Keep the last N rounds, and N trained ones. 0, the default, is all."),
     ] = None
     keep_every: Annotated[
         int | None, Option(metavar="K", help="With --keep-rounds, also keep every K-th round. 0 is none.")
