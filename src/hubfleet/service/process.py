@@ -39,7 +39,9 @@ from hubfleet.service.logs import configure_logging
 from hubfleet.service.memory import count_transfer_slots, list_memory_limits
 from hubfleet.service.releases import LocalInstallation
 from hubfleet.service.signals import run_until_signal
+from hubfleet.service.trainer_check import check_trainer
 from hubfleet.service.update_tracker import UpdateTracker
+from hubfleet.storage.durable import NewerStoreError
 from hubfleet.storage.local_disk import LocalDisk
 from hubfleet.training.loader import validate_trainer_spec
 from hubfleet.training.runner import TrainingRunner
@@ -114,7 +116,7 @@ def run_peer(
 
 
 async def check_peer(peer_directory: Path, trainer_spec: str | None) -> None:
-    """Raise ConfigurationError if run_peer would. This only reads, so the peer may be running."""
+    """Raise ConfigurationError if run_peer would, or if the trainer cannot start. The peer may be running."""
     config = (directory := PeerDirectory(peer_directory)).config
     with closing(LocalDisk(directory.data_path)) as disk:
         peer, _ = await _create_peer(directory, disk, directory.read_keyring(), None)
@@ -123,6 +125,8 @@ async def check_peer(peer_directory: Path, trainer_spec: str | None) -> None:
         await peer.components.state.load()
         await peer.components.store.load()
         await check_migration(peer.components)
+        if trainer_spec is not None:
+            await check_trainer(peer, directory, trainer_spec)
 
 
 async def _create_peer(
@@ -145,7 +149,7 @@ async def _create_peer(
     )
     peer = construct_peer(start_ledger)
     if start_ledger is None:
-        with suppress(TimeoutError):
+        with suppress(TimeoutError, NewerStoreError):  # UpgradeSwitch starts the release of a newer store.
             async with asyncio.timeout(STORE_READ_TIMEOUT_SECONDS):
                 ledger = await peer.components.state.read_ledger()
             if peer.components.context.has_other_format(ledger):

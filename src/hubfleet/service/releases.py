@@ -19,13 +19,14 @@ from hubfleet.upgrade.proof import Release
 
 CHECK_TIMEOUT_SECONDS = 120.0
 VERSION = importlib.metadata.version("hubfleet")
+RUNNING_RELEASE = Release(*map(int, re.findall("[0-9]+", VERSION)[:3]))
 
 
 class LocalInstallation:
     """Implements switch.Installation. arguments are those of `hubfleet run`."""
 
     def __init__(self, releases_directory: Path, arguments: Sequence[str]) -> None:
-        self.running = Release(*map(int, re.findall("[0-9]+", VERSION)[:3]))
+        self.running = RUNNING_RELEASE
         self._directory = releases_directory
         self._arguments = ["run", *arguments, f"--releases-directory={releases_directory}"]
 

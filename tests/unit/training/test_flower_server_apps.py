@@ -11,6 +11,7 @@ from hubfleet.errors import ConfigurationError, InvalidUpdateError
 from hubfleet.model.files import encode_weights
 from hubfleet.model.header import extract_header
 from hubfleet.model.layout import Layout
+from hubfleet.training.fitting import TrainerError
 from hubfleet.training.process_executor import ProcessExecutor
 from hubfleet.training.trainer import FitContext
 from tests.unit.training.flower_projects import (
@@ -352,3 +353,21 @@ def count_calls(message, context, call_next):
             await executor.stop()
 
     asyncio.run(run_rounds())
+
+
+@pytest.mark.parametrize(
+    ("strategy", "names", "config", "reason"),
+    [
+        ("FedAdam()", ["encoder.weight", "head"], {}, "strategy FedAdam"),
+        ("FedAvg() if config['lr'] else Krum()", ["encoder.weight", "head"], {"lr": 0.0}, "strategy Krum"),
+        ("FedAvg()", ["encoder.weight", "tail"], {}, "'head' is in only one"),
+    ],
+)
+def test_start_for_a_check_refuses_the_app_for_the_model_and_config_of_the_fleet(
+    write_app, strategy, names, config, reason
+):
+    write_app(create_message_source(strategy))
+    layout = Layout(extract_header(encode_weights(dict.fromkeys(names, np.zeros(2)))))
+    executor = ProcessExecutor(SPEC, "peer", "site", {}, layout, FitContext(7, "peer", "site", config))
+    with pytest.raises(TrainerError, match=reason):
+        asyncio.run(executor.start())
