@@ -5,6 +5,7 @@ import json
 import re
 import shutil
 from contextlib import closing
+from functools import partial
 from unittest import mock
 
 import numpy as np
@@ -13,7 +14,7 @@ from typer.testing import CliRunner
 
 from hubfleet.api.admin_client import AdminClient
 from hubfleet.cli.main import create_application
-from hubfleet.errors import InvalidUpdateError, UnavailableError
+from hubfleet.errors import ConflictError, InvalidUpdateError, UnavailableError
 from hubfleet.ledger.roster import Settings
 from hubfleet.model.files import decode_file, encode_weights
 from hubfleet.model.kinds import TensorKinds
@@ -145,7 +146,9 @@ def test_file_brings_its_statistics_and_ties_and_a_rollback_restores_the_earlier
     assert list_tensors()["ema"] == ("statistic", None)
     assert list_tensors()["output"] == ("parameter", "input")
     with pytest.raises(InvalidUpdateError, match=f"round {new_round} has replaced the model"):
-        client.submit_update(create_tensors(1), base_round=old_round, sample_count=1)
+        client.submit_update(tensors, base_round=old_round, sample_count=1)
+    replaced_id = client.submit_update(create_tensors(1), base_round=old_round, sample_count=1)
+    assert client.get_update_status(replaced_id).reason == "model_replaced"
     with pytest.raises(InvalidUpdateError, match="tied"):
         client.submit_update(tensors | {"output": 2 * ones}, base_round=new_round, sample_count=1)
     update_id = client.submit_update(tensors, base_round=new_round, sample_count=1)
@@ -169,6 +172,26 @@ def test_file_brings_its_statistics_and_ties_and_a_rollback_restores_the_earlier
     for number, model_hash in hashes.items():
         parse_lines(run_through_peer(fleet, name, "export", "--round", number, "-o", path, "--json"))
         assert hashlib.sha256(path.read_bytes()).hexdigest() == model_hash
+
+
+def test_repeated_request_gets_the_answer_of_its_update_after_a_change_of_the_tensors(
+    create_workload, tmp_path
+):
+    workload = create_workload(collect_timeout=500.0)
+    fleet, name = workload.fleet, workload.fleet.names[0]
+    client, base_round = fleet.clients[name], workload.run_rounds(1)
+    submit_update = partial(client.submit_update, base_round=base_round, sample_count=1)
+    update_id = submit_update(create_tensors(1))
+    for other in fleet.names[1:]:
+        fleet.clients[other].skip_round(base_round)
+    wait_until(lambda: client.get_update_status(update_id).round, "its commit")
+    (path := tmp_path / "new.safetensors").write_bytes(encode_weights({"weight": np.ones(3, np.float32)}))
+    workload.wait_for_round(commit(fleet, "model", "set", "--file", path), name)
+
+    assert submit_update(create_tensors(1)) == update_id
+    assert client.get_update_status(update_id).state == "committed"
+    with pytest.raises(ConflictError):
+        submit_update(create_tensors(2))
 
 
 @pytest.mark.parametrize("has_other_tensors", [False, True])

@@ -2,7 +2,7 @@
 
 import pytest
 
-from hubfleet.errors import ConflictError, UnavailableError
+from hubfleet.errors import ConflictError
 from hubfleet.provisioning.recovery import RecoveryDraft
 from hubfleet.recovery.status import install_recovery
 from simulator.keyring import sign_as_admin
@@ -57,7 +57,7 @@ def test_later_command_wins_whichever_order_arrives_first():
         earlier_draft = RecoveryDraft(collect_status(simulation, via, earlier_order), [])
         draft = RecoveryDraft(collect_status(simulation, via, order), [])
 
-        with pytest.raises(UnavailableError, match="not frozen for this recovery"):
+        with pytest.raises(ConflictError, match="not frozen for this recovery"):
             install_draft(simulation, via, earlier_draft, earlier_order)
 
         install_draft(simulation, via, draft, order)

@@ -6,6 +6,7 @@ from unittest import mock
 
 import pytest
 
+from hubfleet.errors import UnavailableError
 from hubfleet.ledger.roster import Settings
 from hubfleet.ledger.settled import SettledKeys
 from hubfleet.model.header import extract_header
@@ -15,8 +16,9 @@ from simulator.faults.replacements import create_model
 from simulator.recovery import RecoveryOperator
 from simulator.runner import run_seed
 from simulator.violation import Violation
-from tests.simulation import test_symbols
+from tests.simulation import test_recovery, test_symbols
 from tests.simulation.fleets import STALLABLE_OPTIONS, run_to_round, stall_downloads
+from tests.simulation.test_recovery_survivors import restart_survivors
 
 FAULT_NAMES = ("roll_back_model", "set_model_file")
 FAST_CONFIG = FleetConfig(create_sites(3, 3, 2), irregular_update_probability=0.0)
@@ -298,3 +300,31 @@ def test_recovery_after_a_change_of_the_format(has_new_model):
         header = extract_header(model) if has_new_model else simulation.genesis.model_header
         assert {host.peer.layout.header for host in survivors} == {header}
         assert len(simulation.call_peer(survivors[0], lambda peer: peer.get_round(last_round)).updates) == 3
+
+
+def test_repeated_installation_confirms_a_recovery_that_keeps_a_voted_replacement():
+    with test_recovery.open_simulation(*[1] * 7) as simulation:
+        hosts, voters = simulation.hosts, []
+
+        def cut_power_after_vote(host):
+            record = host.peer.components.state.saved.acceptor.decode_voted_record()
+            if record and record.body.change and not voters:
+                voters.append(host)
+                simulation.scheduler.call_later(0, lambda: [item.lose_power() for item in hosts])
+
+        for host in hosts:
+            host.peer.components.state.changed.subscribe(lambda host=host: cut_power_after_vote(host))
+        simulation.operator.set_model(hosts[0], model := choose_model(simulation, "file")[0])
+        simulation.run_until(lambda: voters and not voters[0].is_running, 600.0, "the first vote")
+        source, via, _ = survivors = [*voters, *simulation.list_other_hosts(voters)[:2]]
+        restart_survivors(simulation, survivors)
+        draft, order = test_recovery.freeze_survivors(simulation, via)
+        assert draft.recovery_status.plan.voted_record_hash
+        simulation.operator._on_roster_changed = lambda host: None  # It follows one change per round.
+
+        with pytest.raises(UnavailableError):  # The source restarts for the new format.
+            test_recovery.install_draft(simulation, via, draft, order)
+        simulation.run_for(10.0)
+        assert test_recovery.install_draft(simulation, via, draft, order) == draft.parent.round + 1
+        assert source.peer.components.state.saved.snapshot.commit.to_commit().round > draft.parent.round
+        assert source.peer.layout.header == extract_header(model)

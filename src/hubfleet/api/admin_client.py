@@ -1,5 +1,6 @@
 """The client of the routes behind an operator's commands."""
 
+import time
 from collections.abc import Callable, Sequence
 
 import msgspec
@@ -20,6 +21,9 @@ from hubfleet.recovery.status import Installation, RecoveryStatus
 from hubfleet.updates.expiry_log import Expiry
 from hubfleet.upgrade.survey import ReleaseReport
 from hubfleet.views import ChangeView, RosterView
+
+INSTALL_TIMEOUT_SECONDS = 60.0
+INSTALL_RETRY_SECONDS = 0.5
 
 
 class AdminClient(ProbingClient):
@@ -125,8 +129,18 @@ class AdminClient(ProbingClient):
         return self._exchange_msgpack("/v1/recovery/freeze", order, RecoveryStatus)
 
     def install_recovery(self, installation: Installation) -> int:
-        """Return the recovery's round. After UnavailableError the outcome is unknown."""
-        return self._exchange_msgpack("/v1/recovery/install", installation, int)
+        """Return the recovery's round. After UnavailableError the outcome is unknown.
+
+        The request is repeated, since a recovery with another model format restarts the peers before they answer.
+        """
+        deadline = time.monotonic() + INSTALL_TIMEOUT_SECONDS
+        while True:
+            try:
+                return self._exchange_msgpack("/v1/recovery/install", installation, int)
+            except UnavailableError:
+                if time.monotonic() > deadline:
+                    raise
+            time.sleep(INSTALL_RETRY_SECONDS)
 
     def _post_msgpack(self, target: str, body: object) -> bytes:
         check_formats(FORMATS, self.get_status().formats)  # A peer before 0.3.0 ignores FORMATS_HEADER.

@@ -332,8 +332,7 @@ class Peer:
             # A stop can leave a stored round ahead of the state file, and of the log of changes.
             raise UnavailableError(f"this peer has not fetched the roster of round {body.round} yet")
         replacement = self._context.ledger.find_replacement(body.round)
-        model_format = self._context.ledger.find_model_format(self._context.genesis, body.round)
-        layout = self.layout if model_format == self._context.model_format else model_format.create_layout()
+        layout = self.find_replaced_layout(body.round) or self.layout
         step = body.server_step or ServerStep(1.0, 0.0, None)
         return RoundView(
             round=body.round,
@@ -373,6 +372,14 @@ class Peer:
             error_bounds=decode_error_bounds(layout, body.error_bounds) if body.error_bounds else {},
             source_round=replacement.source_round if replacement else None,
         )
+
+    def find_replaced_layout(self, round_number: int) -> Layout | None:
+        """Return the layout of round_number, if a later round has replaced it by another format."""
+        context = self._context
+        if round_number >= context.roster.last_replacement_round:
+            return None
+        model_format = context.ledger.find_model_format(context.genesis, round_number)
+        return None if model_format == context.model_format else model_format.create_layout()
 
     def has_model(self, round_number: int) -> bool:
         """Return whether a model of round_number is on disk, so that get_model normally needs no other peer."""
@@ -425,8 +432,11 @@ class Peer:
         vector: Buffer,
         metrics: Metrics | None = None,
         base_record_hash: bytes | None = None,
+        replaced_layout: Layout | None = None,
     ) -> str:
         """Return the update id once the update is acknowledged. vector is a delta in the layout's encoding.
+
+        replaced_layout is the result of find_replaced_layout(base_round), if vector has that encoding instead.
 
         Raises InvalidUpdateError, ConflictError or UnavailableError, or PrunedError if the records that would
         show whether the update was included are gone.
@@ -453,7 +463,9 @@ class Peer:
             await context.ledger_changed.wait(context.heartbeat_interval)
         await self._check_base_round(base_round, max_lead=0)
         self._check_base_model(base_round, base_record_hash)
-        update_id = await self.components.updates.submit(base_round, sample_count, vector, metrics or {})
+        update_id = await self.components.updates.submit(
+            base_round, sample_count, vector, metrics or {}, replaced_layout
+        )
         self.schedule.record_acknowledgement(base_round, get_time())
         for callback in self.acknowledgement_callbacks:
             callback(update_id, submit_time)

@@ -33,7 +33,7 @@ from hubfleet.recovery.plan import (
     list_kept_records,
 )
 from hubfleet.runtime.buffers import Buffer
-from hubfleet.transport.channel import Message, RefusedError
+from hubfleet.transport.channel import BUSY_REASON, BusyError, Message, RefusedError
 from hubfleet.transport.messenger import Reply
 
 logger = logging.getLogger(__name__)
@@ -65,7 +65,7 @@ class RestoreInitialRound(Message, frozen=True):
 
 
 class InstallRecovery(Message, frozen=True):
-    """Answered with the round of the recovery, once it is durable."""
+    """Answered with the round of the recovery, once it is durable. It may be repeated."""
 
     change: SignedChange
     parent_hash: Digest
@@ -298,6 +298,10 @@ class RecoveryParticipant:
     async def _serve_installation(self, sender: int, request: InstallRecovery, payload: Buffer) -> Reply:
         """The other survivors fetch the recovered ledger from this peer as they fetch any later round."""
         context = self._context
+        for entry in context.ledger.recoveries.values():
+            if entry.signed == request.change:  # The answer to an earlier request was lost.
+                await self._save_state()
+                return entry.round, b""
         if (parent := self._find_parent(request.parent_hash)) is None:
             raise RefusedError("this peer no longer has the record that it reported")
         try:
@@ -316,5 +320,7 @@ class RecoveryParticipant:
             if context.has_other_format(ledger):  # The restart keeps only ledger.
                 await self._save_state()
         context.adopt(ledger)
+        if context.has_other_format(ledger):
+            raise BusyError(BUSY_REASON)  # Only the next Peer makes ledger durable.
         await self._save_state()
         return ledger.round, b""

@@ -30,7 +30,7 @@ from hubfleet.recovery.verification import check_migrated_survivors, restore_ini
 from hubfleet.runtime.tasks import get_time
 from hubfleet.runtime.text import format_list
 from hubfleet.transport.admission import EpochValue
-from hubfleet.transport.channel import Message, ResponseT
+from hubfleet.transport.channel import BusyError, Message, RefusedError, ResponseT
 
 REPORT_ATTEMPT_COUNT = 2
 """A member without a report is removed permanently, so one timeout is not enough evidence."""
@@ -265,7 +265,13 @@ def _plan_fork(
 
 
 async def install_recovery(components: PeerComponents, installation: Installation) -> int:
-    return await _call_survivor(components, installation.source, installation.request, int)
+    """Raises ConflictError if the source refuses. After UnavailableError, the call may be repeated."""
+    try:
+        return await _call_survivor(components, installation.source, installation.request, int)
+    except UnavailableError as error:
+        if isinstance(error.__cause__, RefusedError) and not isinstance(error.__cause__, BusyError):
+            raise ConflictError(str(error)) from None
+        raise
 
 
 async def _call_survivor(
@@ -274,4 +280,4 @@ async def _call_survivor(
     try:
         return (await components.context.messenger.call(peer_id, request, response_type))[0]
     except OSError as error:
-        raise UnavailableError(f"peer {components.context.roster.get_name(peer_id)}: {error}") from None
+        raise UnavailableError(f"peer {components.context.roster.get_name(peer_id)}: {error}") from error

@@ -3,7 +3,7 @@
 import math
 from functools import partial
 
-from hubfleet.aggregation.encoding import can_encode_reference
+from hubfleet.aggregation.encoding import VectorCodec, can_encode_reference
 from hubfleet.aggregation.manifest import MAX_METRIC_COUNT, MAX_METRIC_NAME_LENGTH, Metrics
 from hubfleet.aggregation.vector_files import WrongEncodingError
 from hubfleet.aggregation.vector_store import Entry, VectorKind, VectorStore
@@ -11,6 +11,7 @@ from hubfleet.codec.quantization import SITE_STEP_RATIO, UPDATE_STEP_RATIO, Roun
 from hubfleet.context import PeerContext
 from hubfleet.errors import ConflictError, InvalidUpdateError, NotFoundError, UnavailableError
 from hubfleet.ledger.record import LOST_REASON, MAX_SAMPLE_COUNT, Update, parse_update_key
+from hubfleet.model.layout import Layout
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import get_time
 from hubfleet.updates.drain import UpdateDrain
@@ -43,12 +44,25 @@ class Updates:
         self._drain = drain
         self._pending_keys = pending_keys
 
-    async def submit(self, base_round: int, sample_count: int, vector: Buffer, metrics: Metrics) -> str:
-        """base_round must not be above the ledger's round.
+    async def submit(
+        self,
+        base_round: int,
+        sample_count: int,
+        vector: Buffer,
+        metrics: Metrics,
+        replaced_layout: Layout | None = None,
+    ) -> str:
+        """base_round must not be above the ledger's round. replaced_layout is that of vector, unless it is the current.
 
         An encoding error follows from vector if it repeats, and only for vector. Any other is a fault of this peer.
         """
         _check_numbers(base_round, sample_count, metrics)
+        if replaced_layout:  # Its key is closed, so only its id is needed.
+            codec, key = VectorCodec(replaced_layout), (self._context.peer_id, base_round)
+            encode_update = partial(codec.encode_update, key, sample_count, vector, metrics, None)
+            return await self._confirm_outcome(
+                (await self._context.disk.run(encode_update)).manifest.updates[0]
+            )
         step_ratio, previous_error = self._choose_step_ratio(), None
         while True:
             try:
@@ -93,6 +107,11 @@ class Updates:
             if await self._wait_for_replica(entry):
                 self._check_drain(is_new=False)  # A denial may have arrived during the wait.
                 return update.id
+        return await self._confirm_outcome(update)
+
+    async def _confirm_outcome(self, update: Update) -> str:
+        """Return the id of update, whose key is closed, unless its outcome refuses the request."""
+        base_round = update.base_round
         outcome = await self._outcomes.find_outcome(update.id, update.key)
         if outcome.reason == "superseded":
             raise ConflictError(f"another update for base round {base_round} is already settled")

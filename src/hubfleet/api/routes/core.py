@@ -73,8 +73,6 @@ class Routes:
         self._verification_slots = RequestSlots(MAX_CONCURRENT_VERIFICATIONS)
         self._record_slots = RequestSlots(MAX_CONCURRENT_QUERIES)
         self._state_slots = RequestSlots(MAX_CONCURRENT_QUERIES)
-        # Twice the valid size, so that float64 sent for float32 gets the error that names the tensor.
-        self._max_body_bytes = 2 * (peer.layout.vector_size + len(peer.layout.header)) + 2**20
 
     def list_definitions(self) -> list[web.RouteDef]:
         return [
@@ -163,19 +161,26 @@ class Routes:
         )
         metrics = parse_metrics(query["metrics"]) if "metrics" in query else None
         base_hash = parse_record_hash(query["base_record_hash"]) if "base_record_hash" in query else None
+        # A repeated request must get the id of its update, whichever tensors the model has by now.
+        replaced_layout = self._peer.find_replaced_layout(base_round)
+        layout = replaced_layout or self._peer.layout
+        # Twice the valid size, so that float64 sent for float32 gets the error that names the tensor.
+        max_bytes = 2 * (layout.vector_size + len(layout.header)) + 2**20
         with self._explain_replacement(base_round):
-            self._check_body_size(request.content_length or 0)
+            _check_body_size(request.content_length or 0, max_bytes)
         prefix = bytearray()
         while len(prefix) < _PREFIX_BYTES and (chunk := await _read_chunk(request, Slot())):
             prefix += chunk
         async with self._upload_slots.acquire(request) as slot:
             with self._explain_replacement(base_round):
                 vector = await asyncio.to_thread(
-                    self._peer.layout.decode_delta_file,
-                    await self._read_body(request, slot, bytes(prefix)),
+                    layout.decode_delta_file,
+                    await _read_body(request, slot, bytes(prefix), max_bytes),
                     may_overwrite=True,
                 )
-            update_id = await self._peer.submit_update(base_round, sample_count, vector, metrics, base_hash)
+            update_id = await self._peer.submit_update(
+                base_round, sample_count, vector, metrics, base_hash, replaced_layout
+            )
         return create_json_response(Acknowledgement(update_id), status=202)
 
     @contextmanager
@@ -230,22 +235,22 @@ class Routes:
             raise UnavailableError(f"the peer is {state}; see `hubfleet status`")
         return web.Response(text="ok\n")
 
-    def _check_body_size(self, size: int) -> None:
-        if size > self._max_body_bytes:
-            raise BodyTooLargeError(
-                f"the body exceeds {self._max_body_bytes} bytes, the limit for this model"
-            )
 
-    async def _read_body(self, request: web.Request, slot: Slot, prefix: bytes) -> memoryview:
-        """Read the rest of a body with or without Content-Length, up to the size limit."""
-        body = memoryview(allocate_small_pages(request.content_length or self._max_body_bytes))
-        chunk, size = prefix, 0
-        while chunk:
-            self._check_body_size(size + len(chunk))
-            body[size : size + len(chunk)] = chunk
-            size += len(chunk)
-            chunk = await _read_chunk(request, slot)
-        return body[:size]
+def _check_body_size(size: int, max_bytes: int) -> None:
+    if size > max_bytes:
+        raise BodyTooLargeError(f"the body exceeds {max_bytes} bytes, the limit for this model")
+
+
+async def _read_body(request: web.Request, slot: Slot, prefix: bytes, max_bytes: int) -> memoryview:
+    """Read the rest of a body with or without Content-Length, up to max_bytes."""
+    body = memoryview(allocate_small_pages(request.content_length or max_bytes))
+    chunk, size = prefix, 0
+    while chunk:
+        _check_body_size(size + len(chunk), max_bytes)
+        body[size : size + len(chunk)] = chunk
+        size += len(chunk)
+        chunk = await _read_chunk(request, slot)
+    return body[:size]
 
 
 async def _run_long_poll(request: web.Request, wait_for_round: Callable[[int], Awaitable[int]]) -> int | None:
