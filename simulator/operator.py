@@ -51,6 +51,12 @@ async def send_start_order(peer: Peer, is_confirmed: Callable[[], bool] = lambda
         await peer.bootstrap.bootstrap_fleet(sign_start_order(recovery_status, sign_as_admin))
 
 
+def _get_rank(data: bytes) -> int:
+    """A signed change may still commit after one of a lower rank."""
+    change = SignedChange(data, b"").decode()
+    return change.needs_admin_key + (not change.signer)
+
+
 class Operator:
     def __init__(self, fleet: Fleet) -> None:
         self.is_waiting = True
@@ -225,11 +231,9 @@ class Operator:
                 version = membership.pending[data].inherit_controls(
                     membership.versions[-1], entry.signed.decode()
                 )
-                pending = dict(membership.pending) if entry.signed.decode().signer else {}
+                pending, rank = dict(membership.pending), _get_rank(data)
                 self._install(dataclasses.replace(version, first_round=entry.round + 1))
-                membership.pending |= {  # The admin's changes outlast that of a signing key.
-                    key: item for key, item in pending.items() if not SignedChange(key, b"").decode().signer
-                }
+                membership.pending |= {key: item for key, item in pending.items() if _get_rank(key) > rank}
                 for member in entry.signed.decode().members:
                     fleet.all_hosts[member.id].move(member)
                 for request in self.requests:

@@ -5,6 +5,7 @@ import json
 import subprocess
 from contextlib import suppress
 
+from hubfleet.api.admin_client import AdminClient
 from tests.cluster.admin_commands import (
     copy_admin_with_other_key,
     parse_lines,
@@ -270,3 +271,13 @@ def test_pause_defers_updates_and_commits_empty_rounds(create_workload):
     views = workload.verify_history()
     assert len({view.model_hash for view in views[pause_round : resume_round + 1]}) == 1
     assert not any(view.updates for view in views[pause_round + 1 : resume_round + 1])
+
+
+def test_config_change_stores_only_its_own_values(create_workload):
+    fleet = create_workload().fleet
+    commit(fleet, "config", "set", f"cameras={'x' * 3900}", "--site", get_site(fleet)[0])
+    commit(fleet, "config", "set", "step=1")
+    commit(fleet, "config", "unset", "step")
+
+    ledger = AdminClient.from_peer_directory(fleet.get_peer_directory(fleet.names[0])).get_ledger()
+    assert [len(entry.signed.data) < 200 for entry in ledger.changes] == [False, True, True]

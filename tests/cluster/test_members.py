@@ -151,6 +151,19 @@ def test_only_the_admin_key_of_this_fleet_changes_the_roster(fleet, tmp_path):
     assert describe_fleet(fleet) == before
 
 
+def test_peer_refuses_settings_and_members_that_no_command_would_sign(fleet):
+    client, before = fleet.clients["north-1"], describe_fleet(fleet)
+    member = client.get_ledger().roster.members[4]
+    for fields, message in (
+        ({"settings": msgspec.structs.replace(SETTINGS, round_period=1e9)}, "--round-period must be below"),
+        ({"settings": msgspec.structs.replace(SETTINGS, keep_rounds=-1)}, "--keep-rounds must be from 0"),
+        ({"members": (msgspec.structs.replace(member, site="a\x1b"),)}, "unprintable character"),
+    ):
+        with pytest.raises(ChangeRefusedError, match=message):
+            wait_for_commit(client, sign(fleet, **fields))
+    assert describe_fleet(fleet) == before
+
+
 def test_malformed_expired_and_recovery_changes_are_refused(fleet):
     client, admin = fleet.clients["north-1"], AdminDirectory(fleet.directory / "fleet" / "admin")
     roster = client.get_ledger().roster

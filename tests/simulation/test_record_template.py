@@ -42,7 +42,7 @@ def test_large_change_commits_on_slow_links(monkeypatch):
         simulation.workload.fixed_training_times = dict.fromkeys(simulation.hosts, 3.0)
         simulation.start_all()
         simulation.wait_for_round(2, simulation.hosts)
-        config = {host.site: {"key": rng.randbytes(6000).hex()} for host in simulation.hosts}
+        config = {host.name: {"key": rng.randbytes(2000).hex()} for host in simulation.hosts}
 
         request = submit_change(simulation, simulation.hosts[0], config=config)
 

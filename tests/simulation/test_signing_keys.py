@@ -15,7 +15,7 @@ from tests.simulation.test_controls import FAST_CONFIG, commit_change
 POLL_SECONDS = 0.001
 
 
-def start_job(simulation, via):
+def start_job(simulation, via, has_admin_key=False):
     """Sign the next config change as soon as via has a new roster, until the key is revoked."""
     operator, requests = simulation.operator, []
 
@@ -25,8 +25,12 @@ def start_job(simulation, via):
             if via in operator.list_current_hosts() and not (
                 requests and requests[-1].signed.decode().base_version == version
             ):
-                patch, sign = {ALL_SITES: {"step": version}}, partial(sign_with_key, PUBLIC_KEY)
-                signed = operator.sign_change(via, config_patch=patch, signer=PUBLIC_KEY, sign=sign)
+                key = (
+                    {}
+                    if has_admin_key
+                    else {"signer": PUBLIC_KEY, "sign": partial(sign_with_key, PUBLIC_KEY)}
+                )
+                signed = operator.sign_change(via, config_patch={ALL_SITES: {"step": version}}, **key)
                 requests.append(operator.submit(via, signed))
             simulation.scheduler.call_later(POLL_SECONDS, submit_change)
 
@@ -53,12 +57,13 @@ def test_key_in_constant_use_is_revoked_at_the_first_attempt(seed):
         simulation.finish()
 
 
-def test_long_hand_over_commits_beside_the_changes_of_a_key():
+@pytest.mark.parametrize("has_admin_key", [False, True])
+def test_long_hand_over_commits_beside_the_changes_of_a_job(has_admin_key):
     sites = [replace(site, uplink_mbit=20.0, downlink_mbit=20.0) for site in FAST_CONFIG.sites]
-    with Simulation(replace(FAST_CONFIG, sites=tuple(sites), scaled_model_bytes=2e6)) as simulation:
+    with Simulation(replace(FAST_CONFIG, sites=tuple(sites), scaled_model_bytes=1e7)) as simulation:
         run_to_round(simulation, 30)
         commit_change(simulation, signing_keys={KEY_NAME: PUBLIC_KEY})
-        job_requests = start_job(simulation, simulation.hosts[0])
+        job_requests = start_job(simulation, simulation.hosts[0], has_admin_key)
         operator, via, leaving = simulation.operator, simulation.hosts[0], simulation.hosts[-5:]
         simulation.run_until(lambda: via in operator.list_current_hosts(), 60, "the latest roster")
 

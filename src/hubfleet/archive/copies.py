@@ -167,9 +167,7 @@ class ArchiveCopies:
     def _on_roster_changed(self) -> None:
         roster, version = self._context.roster, self._roster_version
         self._roster_version = roster.version
-        if (
-            roster.admin_version <= version
-        ):  # A removal outlasts the changes of signing keys, and their rounds.
+        if roster.admin_version <= version:  # A removal outlasts other pins and config, and their rounds.
             self._pinned = {
                 number: limit + roster.version - version for number, limit in self._pinned.items()
             }

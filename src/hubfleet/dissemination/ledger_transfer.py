@@ -129,7 +129,7 @@ class LedgerTransfer:
     ) -> Ledger:
         context = self._context
         changes: list[CommittedChange] = []
-        hashes, admin_version = bytearray(), ledger.roster.admin_version
+        hashes, received = bytearray(), set[bytes]()
         while True:
             request = GetLedger(
                 ledger.round,
@@ -147,15 +147,14 @@ class LedgerTransfer:
                 context.verify_change(commit.record.body.change)
                 return ledger.advance(commit)
             for entry in update.changes:
-                change, version = context.decode_change(entry.signed), ledger.roster.version + len(changes)
+                version = ledger.roster.version + len(changes)
                 if (
-                    not (admin_version if change.outlasts_key_changes else version)
-                    <= change.base_version
-                    <= version
+                    context.decode_change(entry.signed).base_version > version
+                    or entry.signed.data in received
                 ):
                     raise ValueError(f"peer {source.peer_id} sent roster changes out of order")
                 changes.append(entry)
-                admin_version = admin_version if change.is_key_change else version + 1
+                received.add(entry.signed.data)
             hashes += update.hashes
             if update.snapshot:
                 later = ledger.skip_to(update.snapshot, changes, bytes(hashes))

@@ -1,5 +1,6 @@
 """An operator's change of the roster, and the roster that results from it. No I/O."""
 
+import enum
 import math
 from collections.abc import Callable, Sequence
 from typing import Annotated, Any, TypeAlias
@@ -19,6 +20,7 @@ from hubfleet.ledger.replacement import Replacement
 from hubfleet.ledger.roster import (
     ALL_SITES,
     MIN_QUORUM_SIZE,
+    ChangeBase,
     Config,
     FormerMember,
     Member,
@@ -45,15 +47,23 @@ RoundRange: TypeAlias = tuple[_Count, _Count]
 """The first and the last round."""
 
 
+class Priority(enum.IntEnum):
+    """An automated job commits pins and config without a break, which must block no change of an operator."""
+
+    KEY = 0
+    CONTROL = 1  # Pins and config, signed with the admin key.
+    ADMIN = 2
+
+
 class Change(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     """Applies to one roster only, and only up to last_round, so that it cannot be replayed.
 
-    With outlasts_key_changes, it also applies to the rosters that signing keys derive from that one.
+    With outlasts_lower_priorities, it also applies after changes of a lower priority.
     """
 
     base_version: _Count
     base_digest: bytes
-    """Roster.digest, or with outlasts_key_changes, the digest in Roster.admin_base if there is one."""
+    """Roster.digest, or with outlasts_lower_priorities, the digest in Roster.change_base if there is one."""
     last_round: _Count
     members: tuple[Member, ...] = ()
     """The new values of enrolled members, and new members, whose ids count up from Roster.id_count."""
@@ -94,20 +104,26 @@ class Change(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fie
     """Applies after config."""
 
     @property
-    def is_key_change(self) -> bool:
-        return bool(self.signer) and not self.needs_admin_key
+    def priority(self) -> Priority:
+        return Priority.ADMIN if self.needs_admin_key else Priority.KEY if self.signer else Priority.CONTROL
 
     @property
-    def outlasts_key_changes(self) -> bool:
-        """Whether this change stays valid while those of signing keys commit, so that no key can block the admin."""
+    def outlasts_lower_priorities(self) -> bool:
+        """Whether this change stays valid while those of a lower priority commit, so that none can block it."""
         return not (self.signer or self.timeline) and self.config is None
+
+    def get_min_base_version(self, base: ChangeBase | None, version: int) -> int:
+        """Return the lowest base_version with which this change applies to a roster with base and version."""
+        if base is None or not self.outlasts_lower_priorities:
+            return version
+        return base.admin_version if self.needs_admin_key else base.control_version
 
     def is_superseded(self, roster: Roster) -> bool:
         """Return whether roster results from this change, or from one that rules it out."""
-        return (roster.admin_version if self.outlasts_key_changes else roster.version) > self.base_version
+        return self.base_version < self.get_min_base_version(roster.change_base, roster.version)
 
     def get_last_round(self, version: int) -> int:
-        """Return the last round in which this change can replace version. A key's changes do not use up its time."""
+        """Return the last round in which this change can replace version. The changes in between do not count."""
         return self.last_round + max(0, version - self.base_version)
 
     @property
@@ -168,8 +184,8 @@ def sign_change(
     last_round = round_number + count_valid_rounds(roster.settings)
     fields.setdefault("ends_legacy_rules", roster.legacy_change_count is None)
     change = Change(roster.version, roster.digest, last_round, **fields)
-    if roster.admin_base and change.outlasts_key_changes:
-        change = msgspec.structs.replace(change, base_digest=roster.admin_base[1])
+    if roster.change_base and change.outlasts_lower_priorities:
+        change = msgspec.structs.replace(change, base_digest=roster.change_base.digest)
     data = msgspec.msgpack.encode(change)
     if len(data) > MAX_CHANGE_BYTES:
         raise ValueError(f"the change has {len(data)} bytes, and the limit is {MAX_CHANGE_BYTES}; split it")
@@ -201,7 +217,7 @@ def apply_changes(roster: Roster, entries: Sequence[CommittedChange]) -> Roster:
         change = entry.signed.decode()
         version = roster.version + index
         is_current = change.base_version == version and (index > 0 or change.base_digest == roster.digest)
-        if not (is_current or draft.has_only_key_changes_since(change)):
+        if not (is_current or draft.has_only_lower_priorities_since(change)):
             raise ValueError(
                 f"the change was signed for roster version {change.base_version}, "
                 f"which is not the current roster (version {version})"
@@ -265,11 +281,11 @@ class _Draft:
         self._versions = list(roster.list_versions())
         self._key_generations = dict(roster.key_generations)
 
-    def has_only_key_changes_since(self, change: Change) -> bool:
-        if not (change.outlasts_key_changes and self._roster.admin_base):
+    def has_only_lower_priorities_since(self, change: Change) -> bool:
+        base, version = self._roster.change_base, len(self._versions) - 1
+        if not (base and change.outlasts_lower_priorities and change.base_digest == base.digest):
             return False
-        version, digest = self._roster.admin_base
-        return change.base_digest == digest and version <= change.base_version < len(self._versions)
+        return change.get_min_base_version(base, version) <= change.base_version <= version
 
     def apply(self, change: Change, round_number: int) -> None:
         self._roster = roster = _apply_controls(self._roster, change, round_number)
@@ -322,10 +338,11 @@ class _Draft:
         roster, pins = self._roster, self._roster.pins
         if (change.removed or change.members or change.ends_legacy_rules) and pins:
             pins = select_pins(pins, {member.site for member in self._members.values()})
-        admin_base = roster.admin_base or (change.base_version, change.base_digest)
-        return msgspec.structs.replace(
-            roster, pins=pins, admin_base=admin_base if change.is_key_change else None
-        )
+        base, version = None, len(self._versions) - 1
+        if not change.needs_admin_key:
+            base = roster.change_base or ChangeBase(change.base_digest, version, version)
+            base = base if change.signer else msgspec.structs.replace(base, control_version=version + 1)
+        return msgspec.structs.replace(roster, pins=pins, change_base=base)
 
     def _check_enrolled(self, peer_id: int) -> None:
         if peer_id not in self._members:

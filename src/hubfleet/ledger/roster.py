@@ -199,6 +199,16 @@ class Timeline(msgspec.Struct, frozen=True, array_like=True):
     first_round: int
 
 
+class ChangeBase(msgspec.Struct, frozen=True, array_like=True):
+    """The rosters for which a change may have been signed, if it outlasts those of a lower priority."""
+
+    digest: bytes
+    admin_version: int
+    """These two are of the roster after the latest change that needed the admin key."""
+    control_version: int
+    """The version after the latest change that the admin key has signed."""
+
+
 class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
     """Everything that only the admin key can change.
 
@@ -244,13 +254,13 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
     legacy_change_count: int | None = None
     """The changes that replay by the rules of store versions 1 to 7, or None if all do. The rounds of the later ones
     do not count towards max_staleness."""
-    admin_base: tuple[int, bytes] | None = None
-    """If a signing key has signed the latest change, the version and the digest after the admin's latest one."""
+    change_base: ChangeBase | None = None
+    """None unless the latest change has only pins and config."""
 
     @property
     def admin_version(self) -> int:
-        """The lowest version for which a change of the admin may have been signed."""
-        return self.admin_base[0] if self.admin_base else self.version
+        """The lowest version for which a change that needs the admin key may have been signed."""
+        return self.change_base.admin_version if self.change_base else self.version
 
     def get_sharing_round(self, round_number: int) -> int:
         """Return the round of the pause during which round_number was decided, or else round_number.

@@ -7,6 +7,7 @@ removal from a member's denial.
 
 import asyncio
 import math
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -82,6 +83,8 @@ class Changes:
         self._context = context = components.context
         context.messenger.serve(PrepareChange, partial(serve_preparation, components), slot_count=4)
         self.staging = ModelStaging(context, components.links, components.disseminator)
+        self.validate_change: Callable[[Roster, Roster], None] = lambda old, new: None
+        """Raises ChangeRefusedError for a new roster that no command would sign. The API sets it."""
         self._attempts: dict[SignedChange, _Attempt] = {}
         self._changed = Signal(context.ledger_changed, components.follower.heartbeat_received)
         self._ended = Signal(context.ledger_changed)
@@ -92,9 +95,9 @@ class Changes:
         context.messenger.admission.denial_callbacks.append(self._on_denied)
 
     def _discard_attempts(self) -> None:
-        """Keep those of the admin that a signing key's change has overtaken, with their hand-over."""
+        """Keep those that only a change of a lower priority has overtaken, with their hand-over."""
         for signed in list(self._attempts):
-            if not (change := signed.decode()).outlasts_key_changes or self._is_decided(change):
+            if not (change := signed.decode()).outlasts_lower_priorities or self._is_decided(change):
                 del self._attempts[signed]
 
     def _on_denied(self, denied: Denied) -> None:
@@ -209,7 +212,7 @@ class Changes:
         for index, entry in enumerate(ledger.changes[change.base_version :], change.base_version):
             if entry.signed.data == signed.data:
                 return ChangeView("committed", entry.round, roster_version=index + 1)
-            if not (change.outlasts_key_changes and entry.signed.decode().is_key_change):
+            if not (change.outlasts_lower_priorities and entry.signed.decode().priority < change.priority):
                 raise ChangeRefusedError(
                     f"the change was signed for roster version {change.base_version}, "
                     f"and another change replaced that version in round {entry.round}"
@@ -324,6 +327,7 @@ class Changes:
 
     async def _check_members(self, attempt: _Attempt, roster: Roster) -> None:
         """Raise ChangeRefusedError if the fleet could not run under the change. It checks what that makes harder."""
+        self.validate_change(self._context.roster, roster)
         if roster.settings.heartbeat_interval < self._context.roster.settings.heartbeat_interval:
             await self._check_round_trips(attempt.signed, roster)
         replacement = None if self._find_model(attempt) else attempt.replacement  # A staged one has passed.

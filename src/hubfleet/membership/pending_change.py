@@ -32,14 +32,14 @@ class PendingRosterChange:
     ) -> None:
         """roster results from applying change to old_roster."""
         self.change = change
-        self.is_key_change = roster.admin_base is not None
+        self._priority = change.decode().priority
         self.changes_membership = roster.bitmap != old_roster.bitmap
         self._roster = roster
         self._liveness = liveness
 
     def displaces(self, other: "PendingRosterChange") -> bool:
-        """The admin goes first, or a signing key that is in constant use could block its own revocation."""
-        return other.is_key_change and not self.is_key_change
+        """Otherwise a signing key that is in constant use could block its own revocation."""
+        return self._priority > other._priority
 
     def get_live(self, now: float) -> int:
         """Return the bitmap of the members of the new roster that could vote now."""

@@ -8,6 +8,7 @@ from typing import Any
 import msgspec
 
 from hubfleet.errors import ConfigurationError
+from hubfleet.ledger.errors import ChangeRefusedError
 from hubfleet.ledger.roster import MAX_PEER_ID, MIN_QUORUM_SIZE, Member, Roster, Settings
 from hubfleet.provisioning.fleet import build_roster, replace_settings
 from hubfleet.provisioning.validation import (
@@ -150,6 +151,24 @@ class RosterEdit:
                 f"the change gives {moved_count} of {len(members)} members a new address; change fewer "
                 "than half at once, so that a mistake leaves a majority reachable"
             )
+
+
+def validate_change(old: Roster, new: Roster) -> None:
+    """Raise ChangeRefusedError unless the members and the settings of new obey the rules of the commands."""
+    if (new.members, new.settings, new.outbound_only_sites) == (
+        old.members,
+        old.settings,
+        old.outbound_only_sites,
+    ):
+        return
+    edit = RosterEdit(msgspec.structs.replace(new, settings=old.settings))
+    edit.settings = new.settings
+    try:
+        edit.build_roster()
+        if new.id_count > old.id_count:
+            validate_max_staleness(new.settings.max_staleness, new.id_count)
+    except ConfigurationError as error:
+        raise ChangeRefusedError(str(error)) from None
 
 
 def _to_row(member: Member) -> InventoryRow:

@@ -55,6 +55,20 @@ def test_change_of_the_admin_outlasts_those_of_a_key_and_commits_once(earlier_co
             later.build_roster(signed)
 
 
+def test_removal_outlasts_pins_of_the_admin_key_which_commit_once():
+    ledger = commit_key_change(create_keyed_ledger())
+    removal, pin, rival_pin = (
+        sign(ledger, **fields) for fields in ({"removed": (3,)}, {"pins": {"s0": 0}}, {"pins": {"s0": 1}})
+    )
+    ledger = commit_key_change(commit_signed(commit_key_change(ledger), pin))
+    late_pin = sign(ledger, pins={"s0": 2})
+    assert [ledger.is_decided(item.decode()) for item in (removal, pin, rival_pin)] == [False, True, True]
+    removed = commit_signed(ledger, removal)
+    for later, signed in ((ledger, pin), (ledger, rival_pin), (removed, removal), (removed, late_pin)):
+        with pytest.raises(ValueError, match="not the current roster"):
+            later.build_roster(signed)
+
+
 @pytest.mark.parametrize("fields", [{"signer": KEY, "pins": {ALL_SITES: 0}}, {"config": {}}])
 def test_change_of_a_key_or_of_the_whole_config_needs_its_own_version(fields):
     ledger = create_keyed_ledger()

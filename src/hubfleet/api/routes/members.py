@@ -22,6 +22,7 @@ from hubfleet.ledger.errors import InvalidSignatureError
 from hubfleet.membership.bootstrap import StartOrder
 from hubfleet.peer.peer import Peer
 from hubfleet.provisioning.renewal import MAX_BATCH_SIZE, Outcome, RenewalReply, RenewCertificate
+from hubfleet.provisioning.roster_edit import validate_change
 from hubfleet.recovery.plan import FreezeOrder
 from hubfleet.recovery.status import Installation, collect_recovery_status, install_recovery
 from hubfleet.runtime.tasks import run_concurrently
@@ -44,6 +45,7 @@ class MemberRoutes:
     def __init__(self, peer: Peer, survey: ReleaseSurvey) -> None:
         self._peer = peer
         self._survey = survey
+        peer.changes.validate_change = validate_change
         self._call_slots = asyncio.Semaphore(_MAX_CONCURRENT_CALLS)
 
     def list_definitions(self) -> list[web.RouteDef]:
