@@ -104,12 +104,13 @@ async def find_role(
     min_held_update_count: int = 0,
     min_round: int = 0,
     excluded_role: str | None = None,
+    excluded_peers: Iterable[str] = (),
 ) -> dict:
     """Return the status of an intact hub with `role` but not `excluded_role`, and enough unsettled updates."""
     deadline = time.monotonic() + 120
     while time.monotonic() < deadline:
         hubs = (await get_status(fleet, fleet.clients.random.choice(sorted(fleet.intact))))["hubs"]
-        for hub in fleet.intact.intersection(hubs):
+        for hub in fleet.intact.intersection(hubs).difference(excluded_peers):
             status = await get_status(fleet, hub)
             has_role = role in status["roles"] and excluded_role not in status["roles"]
             has_round = (status["round"] or 0) >= min_round

@@ -121,7 +121,8 @@ async def upgrade_with_roster_changes(fleet: Fleet, version: str, command: list[
     await upgrade_fleet(fleet, version, command, [peer])
     await fleet.wait_for_progress()
     # The check `trainers` cannot tell that the last result of a removed peer's trainer was never acknowledged.
-    await change_roster(fleet, "remove", min(fleet.intact - fleet.clients.trainer_peers))
+    hub = await faults.find_role(fleet, "hub", excluded_peers=fleet.clients.trainer_peers)
+    await change_roster(fleet, "remove", hub["peer"])
 
 
 async def upgrade_with_deferred_updates(fleet: Fleet, version: str, command: list[str]) -> None:

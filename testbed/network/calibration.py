@@ -64,8 +64,8 @@ async def measure_link(
             received_bytes += len(block)
             await asyncio.sleep(0)
 
-    def read_counters() -> tuple[float, int]:
-        return time.monotonic(), getattr(network.read_byte_count("shaped"), direction)
+    def read_wire_bytes() -> int:
+        return getattr(network.read_byte_count("shaped"), direction)
 
     with ExitStack() as stack:
         sites = [Site("shaped", 1, *rates), Site("unshaped", 1)]
@@ -81,14 +81,16 @@ async def measure_link(
                 group.create_task(send_blocks(sender))
                 group.create_task(receive_blocks(receiver))
             await asyncio.sleep(duration)
-            before = read_counters()
+            # A reading starts a program, so its instant is unknown. The interval encloses both readings.
+            start_time, start_bytes = time.monotonic(), read_wire_bytes()
             await asyncio.sleep(duration)
-            after = read_counters()
+            probe_time = time.monotonic()
             await loop.sock_sendall(probe, b"x")
             await loop.sock_sendall(echo, await loop.sock_recv(echo, 1))
             await loop.sock_recv(probe, 1)
-            round_trip = time.monotonic() - after[0]
+            round_trip = time.monotonic() - probe_time
+            end_bytes, end_time = read_wire_bytes(), time.monotonic()
             is_sending = False
-        payload_share = received_bytes / read_counters()[1]
-    wire_mbit = (after[1] - before[1]) / (after[0] - before[0]) / 125_000
+        payload_share = received_bytes / read_wire_bytes()
+    wire_mbit = (end_bytes - start_bytes) / (end_time - start_time) / 125_000
     return LinkMeasurement(direction, configured_mbit, wire_mbit, wire_mbit * payload_share, round_trip)

@@ -70,7 +70,8 @@ def prune_and_resume(workload: Workload) -> None:
     [report] = parse_lines(result)
     workload.wait_for_round(report["round"], *fleet.names)
     workload.wait_until_voting(*fleet.names)
-    # For this long after a lack of space, no round waits for that peer, so its latest update can be deferred.
+    workload.run_rounds(2)
+    # For this long after a lack of space, no round waits for that peer. Later rounds must take its updates.
     time.sleep(QUARANTINE_TIMEOUT_FACTOR * fleet.settings.failure_timeout)
     last_round = workload.run_rounds(3)
 

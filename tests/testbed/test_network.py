@@ -43,6 +43,18 @@ def test_link_limits_traffic_to_its_rate(direction: str) -> None:
     assert measurement.loaded_round_trip_seconds > 0.05, "the queue did not fill"
 
 
+def test_late_reading_of_the_counters_does_not_raise_the_measured_rate(monkeypatch) -> None:
+    read_byte_count, delays = NamespaceNetwork.read_byte_count, iter([0, 0.3, 0])
+
+    def read_late(network, site):
+        time.sleep(next(delays))
+        return read_byte_count(network, site)
+
+    monkeypatch.setattr(NamespaceNetwork, "read_byte_count", read_late)
+
+    assert asyncio.run(measure_link(10, "up", queue_seconds=0.2, duration=2)).wire_mbit < 10.3
+
+
 def test_shaper_has_the_rate_of_each_direction() -> None:
     with closing(NamespaceNetwork([Site("a", 1, 2.5, 500)], queue_seconds=0.2)) as network:
         assert [network.read_shaper_mbit("a", direction) for direction in ("up", "down")] == [2.5, 500]
