@@ -22,5 +22,5 @@ In the simulator, a pause of 8 s cost 1.79 to 1.88 uploads for a relay and up to
 
 - **Elsewhere.** The copy of an update and the upload of a batch are the two transfers that bypass a relay, and both use `ReplicaClient.wait_for_relay`. That also covers boxes of one site that boot some seconds apart.
 - **Cost.** One offer on the LAN per heartbeat during a bypass. A shard owner that has died is replaced at the end of a long upload, and not at once.
-- **The test's workload.** The slow site's clients submitted once they reported a round, which gave 0, 1 or 2 updates for varying base rounds. Both now submit for round 0, as they did in 23 of the 24 runs, and the test requires both in a round. Its limits are unchanged.
+- **The test's workload.** The slow site's clients submitted once they reported a round, which gave 0, 1 or 2 updates for varying base rounds. Both now submit for round 0, as in CI's failure and in most runs, and the test requires both in a round. Its limits are unchanged.
 - **Tests.** `tests/simulation/test_paused_relays.py`, and that test.
