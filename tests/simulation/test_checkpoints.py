@@ -127,12 +127,61 @@ def test_damaged_chain_is_replaced_before_the_next_vote(target, is_deleted, is_r
         if is_restarted:
             host.kill()
             host.start()
-            simulation.run_until(lambda: host.peer.components.state.fence, 1, "the fence")
+            simulation.run_until(lambda: host.peer.components.context.is_store_open, 1, "the start")
+            is_fence_expected = is_deleted or target == "newest delta"  # Others are files of older rounds.
+            assert bool(host.peer.components.state.fence) == is_fence_expected
+            assert host.get_status().round is None
 
         simulation.run_until(lambda: (host.get_status().round or 0) > held_round, 60, "the next round")
 
         assert read_chain(host, simulation, host.get_status().round)
         simulation.finish()
+
+
+def test_damaged_archive_copy_under_the_chain_fences_nobody_and_is_repaired():
+    with Simulation(CONFIG) as simulation:
+
+        def list_copies():
+            """Return each host whose latest round derives from an archive copy, with that copy's round."""
+            latest_round = simulation.history.latest_round
+            hosts = [host for host in simulation.hosts if host.get_status().round == latest_round]
+            bases = [(host, latest_round - count_deltas(host, simulation)) for host in hosts]
+            return [
+                (host, number)
+                for host, number in bases
+                if 0 < number <= latest_round - 2 and host.peer.components.store.is_archived(number)
+            ]
+
+        simulation.start_all()
+        simulation.wait_for_round(4, simulation.hosts)
+        host, number = list_copies()[0]
+        held_round = host.get_status().round
+        host.kill()
+        host.flip_bit(store.get_model_paths(number, simulation.history.reports[number].model_hash)[1])
+        host.start()
+
+        simulation.run_until(lambda: host.get_status().round is not None, 60, "the download")
+        assert host.get_status().round >= held_round
+        assert not host.peer.components.state.fence and host.get_status().is_voter
+        simulation.run_until(lambda: read_chain(host, simulation, number), 120, "the repair")
+        simulation.finish()
+
+
+def test_chain_leaves_the_space_that_voting_needs():
+    """A full chain of this float32 model takes 1.8 models, so its checkpoint would not fit."""
+    settings = msgspec.structs.replace(SETTINGS, keep_rounds=3)
+    with Simulation(
+        dataclasses.replace(CONFIG, sites=create_sites(3, 2, 2), settings=settings)
+    ) as simulation:
+        host = simulation.hosts[0]
+        # Round 0 and the stable path take 2 models.
+        host.set_space_limit(int(4.5 * len(simulation.initial_model)))
+        simulation.start_all()
+
+        for round_number in range(1, 35):
+            simulation.run_until(lambda: (host.get_status().round or 0) >= round_number, 60, "the round")  # noqa: B023
+        assert host.get_status().storage_error is None
+        assert host.get_status().served_round >= 30
 
 
 def test_prune_of_all_but_the_latest_round_keeps_its_chain():

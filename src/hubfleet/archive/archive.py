@@ -71,6 +71,7 @@ class Archive:
         self.is_awaited: Callable[[int], bool] = lambda round_number: False
         """Whether the stable path still needs this peer's copy of a pinned round."""
         self.space = ArchiveSpace(context, store, placement, vector_size)
+        store.is_space_short = lambda: self.space.lacks_working_space
         self.pruner = Pruner(context, links, store, disseminator, self.space, get_space_error_count)
         self._context = context
         self._store = store

@@ -127,6 +127,8 @@ async def _find_damage(components: PeerComponents) -> str | None:
     latest_round = max(state.held_round, damaged_round, archived_round)
     # EIO may end. Until then the peer reports no round, and Voter gives no promise that reports an unreadable model.
     is_lost = disseminator.held_round < latest_round and not store.has_only_device_errors(latest_round)
+    # Likewise if an older round's file has broken the chain. The peer downloads the round, as it does while it runs.
+    is_lost = is_lost and not await store.has_only_older_damage(max(state.held_round, archived_round))
     damage = f"round {latest_round} is missing or damaged" if is_lost else None
     if record := state.acceptor.decode_voted_record():
         # Once a commit of that or a later round is stored, the vote is obsolete and its model may be gone.

@@ -25,6 +25,8 @@ from hubfleet.store.files import CHECKPOINT_SUFFIX, ModelKey, StoreFiles, format
 MAX_CHAIN_LENGTH = 16
 """Behind a vote or the held round."""
 CHECKPOINT_INTERVAL = MAX_CHAIN_LENGTH - 1  # A checkpoint may take until the next round's vote.
+SHORT_CHECKPOINT_INTERVAL = 2
+"""While disk space is short. The deltas, the next checkpoint and the stable path then need under 3 free models."""
 MIN_COMPRESSION_RATIO = 3
 """A larger delta is not stored, so that a chain fits the working space."""
 MAX_CATCH_UP_ROUND_COUNT = 128
@@ -119,7 +121,9 @@ class DeltaIndex:
     def list_checkpoints(self, needed_models: Iterable[ModelKey]) -> set[ModelKey]:
         return {chain[0].parent_key for chain in map(self.list_chain, needed_models) if chain}
 
-    def pop_obsolete_names(self, needed_models: Collection[ModelKey], ledger: Ledger) -> list[str]:
+    def pop_obsolete_names(
+        self, needed_models: Collection[ModelKey], ledger: Ledger, serves_catch_up: bool
+    ) -> list[str]:
         """Remove the files that neither needed_models, the server momentum nor a catch-up uses from the index."""
         latest, last_change = ledger.record, ledger.last_change
         kept = {item for key in needed_models for item in self.list_chain(key)}
@@ -131,7 +135,8 @@ class DeltaIndex:
             if last_change and item.key == (last_change.round, latest.body.model.sha256):
                 kept.add(item)  # The empty rounds since then have its model.
             total_size += item.size
-            if total_size < latest.body.model.size and item.round > latest.round - MAX_CATCH_UP_ROUND_COUNT:
+            is_recent = item.round > latest.round - MAX_CATCH_UP_ROUND_COUNT
+            if serves_catch_up and is_recent and total_size < latest.body.model.size:
                 kept.add(item)
         names = [item.name for item in sorted(self.written - kept)]
         names += [
@@ -153,8 +158,12 @@ def check_device(files: StoreFiles, key: ModelKey, chain: Sequence[DeltaFile]) -
     """Verify what the device holds of a model, in constant memory. The same files always give the same model."""
     files.check_hash(*chain[0].parent_key if chain else key)
     for item in chain:
-        files.check_chunks(item.name, read_trailer(files, item, use_cache=False).step.delta)
+        check_delta(files, item)
     return True
+
+
+def check_delta(files: StoreFiles, file: DeltaFile) -> None:
+    files.check_chunks(file.name, read_trailer(files, file, use_cache=False).step.delta)
 
 
 def check_digests(

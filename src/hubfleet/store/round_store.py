@@ -95,6 +95,8 @@ class RoundStore:
         self.get_held_round: Callable[[], int] = lambda: -1
         self.get_published_round: Callable[[], int] = lambda: -1
         """Returns the oldest round that the stable path may still need. It trails the held one on a slow disk."""
+        self.is_space_short: Callable[[], bool] = lambda: False
+        """Whether a chain of full length could take the space that its next checkpoint and the votes need."""
         self.pinned_round: int | None = None
         """The round whose commit stays in the cache, however many rounds commit during its download."""
         self.model_lost_callbacks: list[Callable[[int, bytes], None]] = []
@@ -298,6 +300,21 @@ class RoundStore:
         """Return whether a read of round_number has failed with EIO, and no file of any round has wrong content."""
         has_error = any(number == round_number for number, _ in self._damaged_files)
         return has_error and all(damage.is_device_error for damage in self._damaged_files.values())
+
+    async def has_only_older_damage(self, first_round: int) -> bool:
+        """Return whether first_round has lost its model, and no file of that or a later round is damaged.
+
+        The damage is then in the chain: in the checkpoint, which may be an archive copy, or in an older delta.
+        """
+        keys = [(number, sha256 or b"") for number, sha256 in self._damaged_files if number >= first_round]
+        if not self.deltas.derived.issuperset(keys) or all(number > first_round for number, _ in keys):
+            return False
+        try:
+            for key in keys:
+                await self.run_on_disk(partial(deltas.check_delta, self.files, self.deltas.files[key]))
+        except OSError:
+            return False
+        return True
 
     def list_damaged_files(self) -> list[tuple[int, bytes | None]]:
         """Return the arguments for each reindex_file that is due, the newest round first."""
@@ -581,7 +598,10 @@ class RoundStore:
 
     async def shorten_chain(self, round_number: int, sha256: bytes) -> None:
         """Write a checkpoint of the held model if one is due. The peers take turns, by their ids."""
-        max_length = (round_number + self._context.peer_id) % deltas.CHECKPOINT_INTERVAL
+        interval = deltas.SHORT_CHECKPOINT_INTERVAL if self.is_space_short() else deltas.CHECKPOINT_INTERVAL
+        max_length = (round_number + self._context.peer_id) % interval
+        if self.is_space_short():
+            await self.remove_obsolete_deltas()
         try:
             if len(self.deltas.list_chain((round_number, sha256))) > max_length:
                 await self.save_checkpoint(round_number)
@@ -599,7 +619,8 @@ class RoundStore:
     async def remove_obsolete_deltas(self) -> None:
         """Delete the deltas and checkpoints that no stored model and no catch-up needs."""
         async with self._model_lock:
-            if names := self.deltas.pop_obsolete_names(self._list_derived_models(), self._context.ledger):
+            models, ledger = self._list_derived_models(), self._context.ledger
+            if names := self.deltas.pop_obsolete_names(models, ledger, not self.is_space_short()):
                 try:
                     await self.run_on_disk(partial(self.files.remove, names))
                 except OSError as error:  # The next start finds them again.
