@@ -1,4 +1,4 @@
-"""Before a change removes peers, has staying peers verify or fetch 3 copies of each affected round (promise P2)."""
+"""Before a change removes peers, has staying peers verify or fetch the copies of each affected round (promise P2)."""
 
 import asyncio
 from collections.abc import Callable, Iterable
@@ -13,6 +13,7 @@ from hubfleet.archive.replicas import (
     CopyState,
     list_confirmed_replicas,
 )
+from hubfleet.archive.symbol_quota import MIN_MEMBER_COUNT
 from hubfleet.context import PeerContext
 from hubfleet.dissemination.disseminator import ModelDisseminator
 from hubfleet.ledger.record import RoundNumber
@@ -52,6 +53,14 @@ class DrainReport:
     """The unavailable_rounds that no member has listed. It is empty unless every member has answered."""
 
 
+def _compute_safe_copy_count(roster: Roster) -> int:
+    """Return the copies that a removal waits for, if so many peers take them. A small fleet has no symbols."""
+    minority_size = len(roster.members) - roster.quorum_size
+    return (
+        max(MIN_COPY_COUNT, minority_size + 1) if len(roster.members) < MIN_MEMBER_COUNT else MIN_COPY_COUNT
+    )
+
+
 class ArchiveDrain:
     """One attempt to remove one set of peers. It ends with the admin's next change, which releases the pins."""
 
@@ -80,6 +89,7 @@ class ArchiveDrain:
         if previous and previous._pending and get_time() - previous._start_time <= 2 * previous._work_seconds:
             self._start_time, self._work_seconds = previous._start_time, previous._work_seconds
         self._next_placement: ReplicaPlacement | None = None
+        self._safe_copy_count = MIN_COPY_COUNT
         self._leaving: set[int] = set()
         self._skipped = skipped
         self._unreachable = set(skipped)
@@ -133,6 +143,7 @@ class ArchiveDrain:
         if self._next_placement is None:
             self._leaving = roster.by_id.keys() - next_roster.by_id.keys()
             self._next_placement = ReplicaPlacement(next_roster)
+            self._safe_copy_count = _compute_safe_copy_count(next_roster)
         if self._pending:
             await self._list_rounds(sorted(self._leaving - self._unreachable), self._get_first_round())
         first_round = max(self._last_round + 1, self._get_first_round())
@@ -219,10 +230,10 @@ class ArchiveDrain:
         # The order of the answers has no effect, so that a resumed attempt finds the earlier verifications.
         ranks = {peer_id: rank for rank, peer_id in enumerate(successors)}
         stored_first = sorted(stored_by, key=lambda peer_id: (ranks.get(peer_id, len(ranks)), peer_id))
-        # The first MIN_COPY_COUNT confirmations count, so that a slow replica delays nothing. The further replicas
+        # The first _safe_copy_count confirmations count, so that a slow replica delays nothing. The further replicas
         # need the round after the change anyway, and with a verified source they leave the leaving peers' links free.
         count = self._next_placement.copy_count if round_number in self._verified_sources else MIN_COPY_COUNT
-        return list(dict.fromkeys(stored_first + successors))[: max(count, MIN_COPY_COUNT)]
+        return list(dict.fromkeys(stored_first + successors))[: max(count, self._safe_copy_count)]
 
     async def _request_copies(self, rounds: list[int]) -> None:
         # A staying peer that has listed a round is asked to verify it, so a leaving one is the better hint.
@@ -237,7 +248,7 @@ class ArchiveDrain:
                 self._unplaced.append(number)
             elif set(states.values()) == {CopyState.NO_SOURCE}:
                 self._unavailable.append(number)
-            elif len(list_confirmed_replicas(states)) < MIN_COPY_COUNT:
+            elif len(list_confirmed_replicas(states)) < min(self._safe_copy_count, len(states)):
                 self._replace_failed_replicas(number, states)
                 continue
             else:
