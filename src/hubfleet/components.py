@@ -164,6 +164,8 @@ class PeerComponents:
 
         # Circular dependencies: each callee is constructed after its caller.
         routes.get_ineligible_neighbours = elevator.get_ineligible_neighbours
+        self.voter.is_unencoded = self.symbol_keeper.is_unencoded
+        self.voter.is_incomplete = self.symbol_keeper.is_incomplete
         transfers.wait_for_download = disseminator.wait_for_download
         transfers.takes_updates = lambda: catch_up.has_joined
         transfers.is_leaving = lambda: self.drain.is_leaving

@@ -155,6 +155,8 @@ class ArchiveSpace:
         self.state = SpaceState()
         self.is_full = False
         """Only the working space is free."""
+        self.has_surplus_room = False
+        """The disk is far enough above its reserve for surplus symbols."""
         self._context = context
         self._store = store
         self._placement = placement
@@ -221,6 +223,7 @@ class ArchiveSpace:
         rounds = sorted(self._store.archived_rounds) if usable_bytes < reserve else []
         self.state = compute_space_state(self.state, usable_bytes, round_bytes, rounds, working_count)
         self.is_full = self._is_below(working_count)
+        self.has_surplus_room = usable_bytes >= NORMAL_RESERVE_FACTOR * reserve
         if self.state.is_low and not was_low:
             logger.warning(
                 "low disk: %s are free, below the reserve of %d MiB and %d inodes; "

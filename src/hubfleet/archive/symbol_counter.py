@@ -86,7 +86,7 @@ class SymbolCounter:
         if request.next_member_count:
             self._keeper.prepare_removal(request.next_member_count)
         rounds = range(request.branch.round + 1 - request.round_count, request.branch.round + 1)
-        groups = itertools.groupby(map(self._keeper.get_count, rounds))
+        groups = itertools.groupby(map(self._symbols.get_retained_count, rounds))
         is_refreshing = self._keeper.can_fetch() and any(map(self._keeper.is_pending, rounds))
         return SymbolCounts([(count, len(list(group))) for count, group in groups], is_refreshing), b""
 

@@ -31,6 +31,11 @@ class SymbolFile(msgspec.Struct, frozen=True, array_like=True):
     def symbol_count(self) -> int:
         return len(self.symbols) // sum(map(compute_symbol_size, self.payload_sizes))
 
+    def truncate(self, symbol_count: int) -> "SymbolFile":
+        """Return the file that encode_file gives for this lower symbol_count."""
+        size = len(self.symbols) // self.symbol_count * symbol_count
+        return msgspec.structs.replace(self, symbols=self.symbols[:size])
+
     def remove_model(self) -> "SymbolFile":
         """Return a copy with the symbols of the record alone."""
         record_size = self.payload_sizes[0]

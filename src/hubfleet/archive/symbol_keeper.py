@@ -15,6 +15,7 @@ from hubfleet.archive.replicas import compute_grace_period
 from hubfleet.archive.symbol_file import SymbolFile, decode_file
 from hubfleet.archive.symbol_quota import MIN_MEMBER_COUNT, compute_quota, needs_refresh
 from hubfleet.archive.symbol_store import SEGMENT_ROUND_COUNT, SymbolStore, get_segment
+from hubfleet.archive.symbol_surplus import SymbolSurplus
 from hubfleet.archive.symbol_transfer import SymbolTransfer
 from hubfleet.context import PeerContext
 from hubfleet.dissemination.disseminator import ModelDisseminator
@@ -44,36 +45,64 @@ class SymbolKeeper:
         self._store = store
         self._disseminator = disseminator
         self._archive = archive
+        self._surplus = SymbolSurplus(context, symbols, store, archive.space)
         self._failures: dict[int, tuple[float, float]] = {}
         """For each round whose latest attempt has failed, the times of the first failure and of the next attempt."""
         self._next_member_count, self._removal_deadline = 0, -math.inf
         self._removal_announced = Signal()
         self._complete_segments: set[int] = set()
         """All their rounds have had the quota of _checked_member_count, at _checked_loss_count."""
+        self._complete_round_count = 0
+        """The same holds for all rounds below this one."""
         self._checked_member_count = self._checked_loss_count = 0
 
     def prepare_removal(self, next_member_count: int) -> None:
         """Use the quota of a roster of next_member_count, for as long as this call is repeated."""
         timeout = REMOVAL_TIMEOUT_FACTOR * self._context.settings.failure_timeout
         self._next_member_count, self._removal_deadline = next_member_count, get_time() + timeout
+        self._surplus.prepare_removal(next_member_count)
         self._removal_announced.notify()
 
     def _get_member_count(self) -> int:
         count = len(self._context.roster.members)
         return min(count, self._next_member_count) if get_time() < self._removal_deadline else count
 
-    def get_count(self, round_number: int) -> int:
-        """Return the number of symbols of what the fleet retains of round_number."""
-        return self._symbols.get_count(round_number, not self._context.ledger.is_pruned(round_number))
-
     def _is_below_quota(self, round_number: int, member_count: int) -> bool:
         is_retained = round_number >= self._context.roster.oldest_record_round
-        return is_retained and needs_refresh(self.get_count(round_number), member_count)
+        return is_retained and needs_refresh(self._symbols.get_retained_count(round_number), member_count)
 
     def _is_missing(self, round_number: int) -> bool:
         """A disk below its reserve takes no symbols, so they never use the working space."""
-        is_low = self._archive.space.state.is_low
-        return not is_low and self._is_below_quota(round_number, self._get_member_count())
+        safe_count = self._surplus.get_safe_count(round_number)
+        return not self._archive.space.state.is_low and (
+            self._is_below_quota(round_number, self._get_member_count())
+            or self._symbols.get_retained_count(round_number) < safe_count
+        )
+
+    def is_unencoded(self, open_round: int) -> bool:
+        """Return whether the record of open_round counts this peer in unencoded_peer_count."""
+        number = open_round - RECENT_ROUND_COUNT
+        return self._is_below_quota(number, len(self._context.roster.members)) and not (
+            self.is_pending(number) and self._store.list_models(number)
+        )
+
+    def is_incomplete(self, open_round: int) -> bool:
+        """Likewise for incomplete_peer_count."""
+        stop_round = open_round - RECENT_ROUND_COUNT
+        has_quota = len(self._context.roster.members) >= MIN_MEMBER_COUNT
+        return has_quota and self._count_complete_rounds(stop_round) < stop_round
+
+    def _count_complete_rounds(self, stop_round: int) -> int:
+        """Advance _complete_round_count towards stop_round. Each call examines at most one segment's rounds."""
+        self._discard_outdated_checks()
+        number = max(self._complete_round_count, self._context.roster.oldest_record_round)
+        while get_segment(number) in self._complete_segments:
+            number = get_segment(number) + SEGMENT_ROUND_COUNT
+        stop_round = min(stop_round, number + SEGMENT_ROUND_COUNT)
+        while number < stop_round and not self._is_below_quota(number, self._checked_member_count):
+            number += 1
+        self._complete_round_count = number
+        return number
 
     def is_pending(self, round_number: int) -> bool:
         """Return whether the symbols of round_number are missing, and no attempt to store them has failed."""
@@ -92,6 +121,7 @@ class SymbolKeeper:
             await self._symbols.load()
         except OSError as error:  # The refresh writes the files again.
             logger.warning("cannot list the symbols: %s", error)
+        self._surplus.start()
         await run_concurrently(
             [self._encode_new_rounds(), self._prune_files(), self._refresh_old_rounds(), self._scrub_files()]
         )
@@ -104,6 +134,7 @@ class SymbolKeeper:
         while True:
             held_round = self._disseminator.held_round
             rounds = {*self._store.recent_rounds, *range(held_round + 1 - RECENT_ROUND_COUNT, held_round + 1)}
+            rounds.update(self._surplus.safe_counts)
             for number in filter(self._is_due, sorted(rounds)):
                 if number <= held_round and self._store.list_models(number):
                     await self._store_symbols([number], may_fetch=False)
@@ -116,6 +147,7 @@ class SymbolKeeper:
                 await self._symbols.prune()
             except OSError as error:
                 logger.warning("cannot remove pruned symbols: %s", error)
+            await self._surplus.remove_obsolete()
             await self._wait_for_next_round(held_round)
 
     async def _refresh_old_rounds(self) -> None:
@@ -136,15 +168,18 @@ class SymbolKeeper:
     def _get_stop_round(self) -> int:
         return self._disseminator.held_round + 1 - RECENT_ROUND_COUNT
 
-    def _list_incomplete_segments(self) -> list[int]:
-        """A segment stays complete until the quota rises or symbols are lost, so a pass skips the old history."""
+    def _discard_outdated_checks(self) -> None:
+        """A round stays complete until the quota rises or symbols are lost, so a pass skips the old history."""
         member_count, loss_count = self._get_member_count(), self._symbols.loss_count
         if member_count < self._checked_member_count or loss_count != self._checked_loss_count:
-            self._complete_segments = set()
+            self._complete_segments, self._complete_round_count = set(), 0
         self._checked_member_count, self._checked_loss_count = member_count, loss_count
+
+    def _list_incomplete_segments(self) -> list[int]:
+        self._discard_outdated_checks()
         first_segment = get_segment(self._context.roster.oldest_record_round)
         segments = range(first_segment, self._get_stop_round(), SEGMENT_ROUND_COUNT)
-        is_needed = member_count >= MIN_MEMBER_COUNT
+        is_needed = self._checked_member_count >= MIN_MEMBER_COUNT
         return [item for item in segments if item not in self._complete_segments] if is_needed else []
 
     async def _refresh_segment(self, segment: int) -> None:
@@ -207,6 +242,7 @@ class SymbolKeeper:
             electorate = context.roster.get_electorate(round_number)
             live_count = (commit.record.live_peers & electorate or electorate).bit_count()
             count = compute_quota(member_count, live_count / electorate.bit_count())
+            count = max(count, self._surplus.get_safe_count(round_number))
             return count, await transfer.encode_copy(commit, context.peer_id, count, needs_model)
         if not may_fetch:
             raise UnavailableError("this peer has no complete copy")

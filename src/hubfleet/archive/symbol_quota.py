@@ -27,6 +27,28 @@ def compute_quota(member_count: int, live_share: float = 1.0) -> int:
     return max(1, min(quota, REQUIRED_SYMBOL_COUNT, math.ceil(MAX_FLEET_SYMBOL_COUNT / live_count)))
 
 
+def compute_max_lasting_quota(member_count: int) -> int:
+    """Return the most that compute_quota gives. A peer's further symbols of a round are its *surplus*."""
+    return compute_quota(member_count, compute_quorum_size(member_count) / member_count)
+
+
+def _count_survivors(member_count: int, holder_count: int) -> int:
+    """Return how many of holder_count members any minority leaves."""
+    return holder_count - (member_count - compute_quorum_size(member_count))
+
+
+def compute_safe_count(member_count: int, holder_count: int) -> int:
+    """Return the symbols that each of holder_count members needs, so that a round survives any minority."""
+    survivor_count = max(1, _count_survivors(member_count, holder_count))
+    return math.ceil(REQUIRED_SYMBOL_COUNT / survivor_count) if member_count >= MIN_MEMBER_COUNT else 0
+
+
+def is_surplus_obsolete(member_count: int, complete_count: int) -> bool:
+    """Return whether a round survives any minority on complete_count members that need no refresh."""
+    min_count = math.ceil(REFRESH_SYMBOL_COUNT / compute_quorum_size(member_count))
+    return min_count * _count_survivors(member_count, complete_count) >= REQUIRED_SYMBOL_COUNT
+
+
 def needs_refresh(symbol_count: int, member_count: int) -> bool:
     is_low = symbol_count * compute_quorum_size(member_count) < REFRESH_SYMBOL_COUNT
     return is_low and member_count >= MIN_MEMBER_COUNT

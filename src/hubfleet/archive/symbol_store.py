@@ -72,6 +72,10 @@ class SymbolStore:
         counts = None if needs_model else self.segment_counts.get(get_segment(round_number))
         return max(count, counts[round_number % SEGMENT_ROUND_COUNT]) if counts else count
 
+    def get_retained_count(self, round_number: int) -> int:
+        """Return the number of symbols of what the fleet retains of round_number."""
+        return self.get_count(round_number, not self._context.ledger.is_pruned(round_number))
+
     def _list_names(self, pattern: re.Pattern[str]) -> list[tuple[int, ...]]:
         """Return the numbers in each name that matches pattern, in ascending order. Blocks."""
         with suppress(FileNotFoundError):
@@ -114,6 +118,17 @@ class SymbolStore:
         """Raises OSError."""
         async with self._lock:
             if symbol_count > self.get_count(round_number):
+                await self._replace_round_file(round_number, symbol_count, content)
+
+    async def truncate(self, round_number: int, symbol_count: int) -> None:
+        """Keep at most symbol_count symbols of round_number. Raises OSError."""
+
+        def build_content() -> Buffer:
+            return encode_with_checksum(self._read_file(round_number).truncate(symbol_count))
+
+        async with self._lock:
+            if symbol_count < self.get_count(round_number):
+                content = await self._store.run_on_disk(build_content)
                 await self._replace_round_file(round_number, symbol_count, content)
 
     async def _replace_round_file(self, round_number: int, symbol_count: int, content: Buffer) -> None:

@@ -53,6 +53,8 @@ class LivenessTracker:
         """Bitmap of the peers whose latest response has Flag.FULL."""
         self.quarantined = self.pending = self.current = self.training = 0
         """Likewise for Flag.QUARANTINED, Flag.PENDING, Flag.CURRENT and Flag.TRAINING."""
+        self.unencoded = self.incomplete = 0
+        """Likewise for Flag.UNENCODED and Flag.INCOMPLETE."""
         self._live_peers = FreshSet(timeout)
         self._promised = FreshSet(timeout)
         self._accepting = FreshSet(timeout)
@@ -81,6 +83,8 @@ class LivenessTracker:
         self.current = merge_flag(self.current, Flag.CURRENT)
         self.training = merge_flag(self.training, Flag.TRAINING)
         self.pending = merge_flag(self.pending, Flag.PENDING)
+        self.unencoded = merge_flag(self.unencoded, Flag.UNENCODED)
+        self.incomplete = merge_flag(self.incomplete, Flag.INCOMPLETE)
         return promised
 
     def start_check(self) -> None:

@@ -14,7 +14,7 @@ from hubfleet.ledger.round_report import SiteTraffic
 from hubfleet.overlay.plan import CandidateDelta, CandidateProgress, merge_progress
 from hubfleet.transport.channel import Message
 
-FLAG_BIT_COUNT = 10
+FLAG_BIT_COUNT = 12
 MAX_ENTRY_COUNT = 64  # A merged response with more has one bitmap for each combination of flags.
 
 
@@ -31,6 +31,8 @@ class Flag(enum.IntEnum):
     ACCEPTING = 128  # It can vote in this ballot, although its promise may not be durable yet.
     CURRENT = 256  # One of its pending updates has the latest round as its base.
     TRAINING = 512  # It trains on the latest round, in time for the close, while an older update is pending.
+    UNENCODED = 1024  # See Record.unencoded_peer_count.
+    INCOMPLETE = 2048  # See Record.incomplete_peer_count.
 
 
 class PeerGroup(msgspec.Struct, frozen=True, array_like=True):

@@ -29,7 +29,8 @@ from hubfleet.store.round_store import RoundStore
 
 def _get_urgent_fields(response: HeartbeatResponse) -> tuple[object, ...]:
     """Return the fields whose change triggers a response before the next heartbeat."""
-    entries = [flags & ~(Flag.PENDING | Flag.CURRENT) for flags in group_entries(response.entries)]
+    deferrable = Flag.PENDING | Flag.CURRENT | Flag.UNENCODED | Flag.INCOMPLETE
+    entries = [flags & ~deferrable for flags in group_entries(response.entries)]
     replicas = response.candidate_progress.replicas if response.candidate_progress else ()
     ballots = response.round, response.ballot, response.higher_ballot
     return ballots, entries, replicas, response.archived_rounds, response.faulty_peers
@@ -52,6 +53,8 @@ class Voter:
         list_pending_rounds: Callable[[], list[int]],
     ) -> None:
         self.get_contribution_flags: Callable[[], int] = lambda: 0
+        self.is_unencoded: Callable[[int], bool] = lambda open_round: False
+        self.is_incomplete: Callable[[int], bool] = lambda open_round: False
         self.list_notices: Callable[[], tuple[Notice, ...]] = lambda: ()
         self.list_site_traffic: Callable[[Heartbeat], tuple[SiteTraffic, ...]] = lambda heartbeat: ()
         self._context = context
@@ -197,6 +200,8 @@ class Voter:
             | Flag.ACCEPTING * self._may_accept(heartbeat)
             | Flag.PROMISED * has_promised
             | Flag.VOTED * (has_promised and self._has_voted(heartbeat))
+            | Flag.UNENCODED * self.is_unencoded(heartbeat.round)
+            | Flag.INCOMPLETE * self.is_incomplete(heartbeat.round)
             | Flag.FULL * self._is_disk_full()
             | Flag.QUARANTINED * (self._context.faults.is_quarantined() or self._lacks_vector_space())
         )

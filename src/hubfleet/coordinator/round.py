@@ -651,6 +651,8 @@ class Round:
             size_history=inputs.size_history.add_magnitudes(result.parent_magnitudes),
             has_same_statistics=result.has_same_statistics,
             live_peers=self.liveness.get_healthy(now),
+            unencoded_peers=self.liveness.unencoded,
+            incomplete_peers=self.liveness.incomplete,
             promised=self._promises.promised & self._roster.bitmap,
             archived_round_count=archived_round_count,
             unarchived_rounds=unarchived_rounds,

@@ -220,6 +220,10 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True):
     """The digest of the UnchangedRounds up to this one."""
     unchanged_round_counts: dict[RoundNumber, RoundNumber] = {}
     """For the base round of each batch, the number of UnchangedRounds after it, unless that is 0."""
+    unencoded_peer_count: RoundNumber = 0
+    """The live_peers that store no symbols of round - 2, the round whose copies this record frees (rule S9)."""
+    incomplete_peer_count: RoundNumber = 0
+    """The live_peers that lack their quota of the symbols of some round before that."""
 
 
 _record_decoder = msgspec.msgpack.Decoder(Record)

@@ -1,0 +1,69 @@
+"""A round that a bare quorum has stored survives any minority, until the others have its symbols (rule S9)."""
+
+from contextlib import contextmanager
+
+import pytest
+
+from hubfleet.archive.symbol_quota import compute_max_lasting_quota
+from tests.simulation.test_membership import run_fleet, run_rounds
+from tests.simulation.test_symbols import (
+    SETTINGS,
+    count_symbols,
+    destroy_largest_minority,
+    measure_margin,
+    restore_round,
+)
+
+PEER_COUNT = 25
+LASTING_QUOTA = compute_max_lasting_quota(PEER_COUNT)
+
+
+@contextmanager
+def run_fleet_with_bare_quorum(cause, is_audited=False):
+    """Yield the fleet, the peers that store no symbols, and a round that is on its replicas only."""
+    with run_fleet(*[1] * PEER_COUNT, settings=SETTINGS, is_audited=is_audited) as simulation:
+        absent = simulation.hosts[simulation.quorum_size :]
+        for host in absent:
+            host.kill() if cause == "stopped" else host.set_disk_capacity(2**22)
+        round_number = simulation.history.latest_round + 2
+        run_rounds(simulation, 6)
+        assert len(simulation.list_round_replicas(round_number)) == 5
+        assert not any(count_symbols(host, round_number) for host in absent)
+        yield simulation, absent, round_number
+
+
+@pytest.mark.parametrize("cause", ["stopped", "low disk"])
+def test_round_of_a_bare_quorum_survives_the_destruction_of_all_but_one_of_them(cause):
+    with run_fleet_with_bare_quorum(cause) as (simulation, absent, round_number):
+        assert measure_margin(simulation, round_number) == 0
+        (survivor,) = set(destroy_largest_minority(simulation, round_number)) - set(absent)
+
+        assert restore_round(simulation, survivor, round_number)
+        assert simulation.list_round_replicas(round_number) == [survivor]
+
+
+def test_surplus_stays_until_the_returning_peers_have_their_symbols():
+    with run_fleet_with_bare_quorum("low disk", is_audited=True) as (simulation, absent, round_number):
+        for host in absent[:6]:
+            host.set_disk_capacity(None)
+        run_rounds(simulation, 4)
+        assert all(count_symbols(host, round_number) > LASTING_QUOTA for host in simulation.hosts[:13])
+
+        for host in absent:
+            host.set_disk_capacity(None)
+        simulation.run_until(
+            lambda: max(count_symbols(host, round_number) for host in simulation.hosts) <= LASTING_QUOTA,
+            300,
+            "the deletion of the surplus",
+        )
+        assert measure_margin(simulation, round_number) >= 5
+        assert restore_round(simulation, destroy_largest_minority(simulation, round_number)[0], round_number)
+        for number in range(simulation.history.latest_round):
+            restore_round(simulation, next(host for host in simulation.hosts if host.is_running), number)
+
+
+def test_low_disk_gives_up_its_surplus():
+    with run_fleet_with_bare_quorum("stopped") as (simulation, _, round_number):
+        (host := simulation.hosts[0]).set_disk_capacity(2**27)
+
+        simulation.run_until(lambda: count_symbols(host, round_number) == LASTING_QUOTA, 120, "the deletion")
