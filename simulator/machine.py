@@ -11,6 +11,7 @@ from hubfleet.ledger.genesis import UNUSED_MARKER, Genesis
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Member
 from hubfleet.peer.peer import Peer
+from hubfleet.runtime.memory_limit import MemoryLimit
 from hubfleet.upgrade.proof import Release
 from hubfleet.upgrade.switch import SwitchRequiredError
 from hubfleet.views import StatusView
@@ -51,6 +52,7 @@ class Machine(abc.ABC):
         """Seconds by which the wall clock is ahead of Fleet.unix_time. It survives every other fault."""
         self.installation: SimulatedInstallation | None = None
         """None in a run without upgrades."""
+        self.memory_limit = MemoryLimit()
         self.is_running = False
         """True also while the process is paused."""
         self._fleet = fleet
@@ -105,6 +107,7 @@ class Machine(abc.ABC):
                 start_ledger=start_ledger,
             )
         )
+        self.peer.limit_memory(lambda: self.memory_limit)
         self._load_key()
         self.is_running = True
         run = self.peer.run

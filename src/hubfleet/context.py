@@ -7,6 +7,7 @@ from contextlib import suppress
 
 import msgspec
 
+from hubfleet.errors import UnavailableError
 from hubfleet.fault_table import FaultTable
 from hubfleet.ledger.change import SIGNATURE_PURPOSE, Change, SignedChange
 from hubfleet.ledger.epoch import FIRST_EPOCH, Epoch
@@ -15,6 +16,7 @@ from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.replacement import ModelFormat
 from hubfleet.ledger.roster import Member, Roster
+from hubfleet.runtime.memory_limit import COPY_BUFFER_COUNT, MemoryLimit
 from hubfleet.runtime.tasks import Signal, TaskOwner
 from hubfleet.storage.disk import Disk
 from hubfleet.storage.write_failures import WriteFailures
@@ -78,6 +80,11 @@ class PeerContext:
         )
         self.may_adopt: Callable[[Ledger], bool] = lambda ledger: True
         self.faults = FaultTable(peer_id, lambda: self.ledger, lambda: self.settings.failure_timeout)
+        self.measure_memory_limit: Callable[[], MemoryLimit] = MemoryLimit
+        self.memory_limit = MemoryLimit()
+        """The latest result of measure_memory_limit."""
+        self.memory_shortage: str | None = None
+        """Why this peer does not train or reduce with model_format. It still votes for what it can store."""
         self.disk = disk
         self.write_failures = WriteFailures()
         self.rng = rng
@@ -221,6 +228,11 @@ class PeerContext:
                 self.roster_changed.notify()
             if ledger.epoch != current.epoch:
                 self.epoch_changed.notify()
+
+    def check_memory(self, buffer_bytes: int, buffer_count: int = COPY_BUFFER_COUNT) -> None:
+        """Raise UnavailableError instead of allocating buffers for which the process might be killed."""
+        if not self.memory_limit.has_room(buffer_bytes, buffer_count):
+            raise UnavailableError(self.memory_limit.describe_shortage(buffer_bytes))
 
     def has_other_format(self, ledger: Ledger) -> bool:
         return ledger.find_model_format(self.genesis) != self.model_format

@@ -3,7 +3,7 @@
 import os
 import subprocess
 import sys
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -73,12 +73,12 @@ class OperatedFleet:
         assert result.returncode == 0, f"{script}\n{result.stdout}{result.stderr}"
         return result.stdout
 
-    def start(self, *names: str, trainer: str | None = None) -> None:
+    def start(self, *names: str, trainer: str | None = None, wrapper: Sequence[str] = ()) -> None:
         for name in names:
             directory = self.get_peer_directory(name)
             self.clients[name] = AdminClient.from_peer_directory(directory)
             with (self.directory / f"{name}.log").open("a") as log_file:
-                command = [sys.executable, "-m", "hubfleet", "run", directory]
+                command = [*wrapper, sys.executable, "-m", "hubfleet", "run", directory]
                 command += ["--trainer", trainer] if trainer else []
                 self._processes[name] = subprocess.Popen(command, stdout=log_file, stderr=log_file)
 

@@ -12,7 +12,6 @@ import pytest
 from hubfleet import Client
 from hubfleet.cluster.local_fleet import open_local_fleet
 from hubfleet.context import RestartRequiredError
-from hubfleet.errors import ConfigurationError
 from tests.launcher.support import COMMAND, TIMEOUT_SECONDS, assert_error_line
 from tests.programs import find_program
 
@@ -61,16 +60,15 @@ def test_limit_of_a_parent_cgroup_counts(tmp_path, monkeypatch):
     monkeypatch.setattr(memory, "_CGROUP_ROOT", tmp_path)
     monkeypatch.setattr(memory, "_MEMBERSHIP_PATH", tmp_path / "membership")
 
-    with pytest.raises(ConfigurationError, match=r"system\.slice/memory\.max is 400 MB"):
-        memory.count_transfer_slots(memory.list_memory_limits(), 80_000_000)
+    assert "system.slice/memory.max is 400 MB" in memory.measure_memory_limit().describe_shortage(80_000_000)
 
 
 def test_later_buffers_do_not_count_as_the_base_of_the_process():
     from hubfleet.service import memory
 
-    limits = memory.list_memory_limits()
+    limit = memory.measure_memory_limit()
     buffer = b"x" * 100_000_000
-    assert memory.list_memory_limits() == limits
+    assert memory.measure_memory_limit() == limit
     del buffer
 
 

@@ -342,9 +342,9 @@ class VectorStore:
         self._space_error_time = get_time()
 
     def lacks_space(self) -> bool:
-        """Return whether a vector has just found no space, so that the shards of a round must go to other hubs."""
+        """Return whether a vector has just found no space or memory is short, so that other hubs take the shards."""
         timeout = QUARANTINE_TIMEOUT_FACTOR * self._context.settings.failure_timeout
-        return get_time() < self._space_error_time + timeout
+        return get_time() < self._space_error_time + timeout or self._context.memory_shortage is not None
 
     async def run_on_disk(self, function: Callable[[], ResultT], queue: BulkQueue | None = None) -> ResultT:
         """Like Disk.run. If function takes long, a write of the state file shows whether the disk hangs.

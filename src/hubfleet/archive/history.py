@@ -196,6 +196,7 @@ class History:
         """
         self.check_retained(commit.round)
         manifest = commit.record.body.model
+        self._context.check_memory(manifest.size)
         if (model := await self._store.read_model(commit.round, manifest)) is not None:
             return model
         buffer = ModelBuffer(manifest)

@@ -32,6 +32,7 @@ from hubfleet.ledger.record import Commit, EncodedRecord, LastChange
 from hubfleet.overlay.links import Links
 from hubfleet.overlay.plan import CandidateDelta, CandidateProgress, CandidateResult, CurrentPlan
 from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.memory_limit import COPY_BUFFER_COUNT, ROUND_BUFFER_COUNT
 from hubfleet.runtime.milestones import Milestone, log_milestone
 from hubfleet.runtime.tasks import Debouncer, Signal, get_time
 from hubfleet.store.deltas import DeltaStep, is_small_delta
@@ -297,7 +298,13 @@ class ModelDisseminator:
         if target and target.parent and not self._store.has_model(ledger.round, target.parent.sha256):
             target = None
         proposals = [proposal] if proposal and proposal.round == ledger.round + 1 else []
-        return self._selector.choose_target(self._download, target, [*proposals, ledger.record])
+        target = self._selector.choose_target(self._download, target, [*proposals, ledger.record])
+        return target if target and self._has_memory(target) else None
+
+    def _has_memory(self, target: Target) -> bool:
+        """The model of a change needs less, since a Replacement that a quorum has voted for must commit."""
+        buffer_count = COPY_BUFFER_COUNT if target.may_be_stored else ROUND_BUFFER_COUNT
+        return self._context.memory_limit.has_room((target.parent or target.manifest).size, buffer_count)
 
     def _has_local_copy(self, target: Target) -> bool:
         sha256, staged = target.manifest.sha256, self.server.staged

@@ -25,6 +25,7 @@ from hubfleet.ledger.roster import PeerId
 from hubfleet.overlay.lazy_broadcast import LazyBroadcast
 from hubfleet.overlay.links import Links
 from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.memory_limit import ROUND_BUFFER_COUNT
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.transport.channel import Channel, Message, RefusedError
 from hubfleet.transport.messenger import Reply
@@ -237,6 +238,8 @@ class ModelStaging:
         if manifest is None or not manifest.sha256 == sha256 == self._state.sha256:
             return
         self._manifest = manifest
+        if not context.memory_limit.has_room(manifest.size, ROUND_BUFFER_COUNT):
+            return  # So no model is offered that only a minority can follow, whoever answered the admission.
         model = await self._disseminator.read_local_copy(self._create_target(manifest))
         if self._manifest is manifest and self._server.staged is None:
             self._server.staged = ModelBuffer(manifest, model)

@@ -14,7 +14,6 @@ from functools import partial
 
 import msgspec
 
-from hubfleet.archive.space import count_working_rounds
 from hubfleet.components import PeerComponents
 from hubfleet.consensus.messages import Heartbeat
 from hubfleet.consensus.paxos import Ballot
@@ -35,6 +34,7 @@ from hubfleet.membership.member_drain import (
     Step,
     serve_preparation,
 )
+from hubfleet.membership.model_admission import check_replacement
 from hubfleet.membership.pending_change import ProposeChange
 from hubfleet.overlay.election import Status
 from hubfleet.overlay.plan import CandidateDelta
@@ -330,9 +330,8 @@ class Changes:
         self.validate_change(self._context.roster, roster)
         if roster.settings.heartbeat_interval < self._context.roster.settings.heartbeat_interval:
             await self._check_round_trips(attempt.signed, roster)
-        replacement = None if self._find_model(attempt) else attempt.replacement  # A staged one has passed.
-        if replacement and replacement.size > self._components.layout.model_size:
-            await self._check_disk_space(attempt.signed, replacement, roster)
+        if attempt.replacement and not self._find_model(attempt):  # A staged model has passed before.
+            await check_replacement(self._components, attempt.signed, attempt.replacement, roster)
         await self._check_dialable_members(roster)
 
     async def _check_round_trips(self, signed: SignedChange, roster: Roster) -> None:
@@ -379,23 +378,6 @@ class Changes:
                 "no member that stays dialable is known to accept connections from other sites at its "
                 "address after the change, so the sites could not reconnect; make one reachable first, and send "
                 "the change through a peer that can dial it from another site"
-            )
-
-    async def _check_disk_space(self, signed: SignedChange, replacement: Replacement, roster: Roster) -> None:
-        """Without a quorum that has the working space for the new model, no change could correct it."""
-        request, size = PrepareChange(signed, Step.QUERY), replacement.size
-        required_bytes = size * count_working_rounds(
-            roster, replacement.format.create_layout().vector_size / size
-        )
-        fetch_state = partial(self._components.history.call, request=request, response_type=PreparationState)
-        states = await collect_responses(roster.by_id, fetch_state, MAX_CONCURRENT_REQUESTS)
-        full_count = sum(
-            item.free_bytes is not None and item.free_bytes < required_bytes for item, _ in states.values()
-        )
-        if full_count and len(states) - full_count < roster.quorum_size:
-            raise ChangeRefusedError(
-                f"the model needs {required_bytes / 1e6:,.0f} MB of free disk space on {roster.quorum_size} members, "
-                f"and {full_count} of the {len(states)} that answer have less"
             )
 
     async def _call_coordinator(

@@ -23,6 +23,7 @@ from hubfleet.ledger.record import UpdateKey
 from hubfleet.ledger.roster import Roster
 from hubfleet.membership.change_loss import Loss, explain_refusal
 from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.memory_limit import MemoryLimit
 from hubfleet.runtime.tasks import collect_responses, get_time, run_concurrently
 from hubfleet.transport.channel import BusyError, Message, RefusedError
 from hubfleet.transport.messenger import Reply
@@ -49,6 +50,7 @@ class PreparationState(Message, frozen=True):
     unreadable_keys: tuple[UpdateKey, ...] = ()
     """The updates that the peer cannot read, and so cannot copy. They are not in pending_count."""
     free_bytes: int | None = None
+    memory_limit: MemoryLimit = MemoryLimit()
 
 
 async def serve_preparation(
@@ -68,6 +70,8 @@ async def serve_preparation(
     if context.roster.version < change.base_version or change.is_superseded(context.roster):
         return PreparationState(1), b""  # Asked again until one of the two peers has caught up.
     components.vector_store.check_responsive()  # The refusal makes this peer count as unreachable.
+    if change.replacement:  # An operator may have changed the limit of the running process.
+        context.memory_limit = context.measure_memory_limit()
     pending: list[Entry] = []
     is_writing_marker = False
     if request.step == Step.DRAIN:
@@ -83,6 +87,7 @@ async def serve_preparation(
         (*_list_keys(held), *unreadable_keys),
         tuple(unreadable_keys),
         components.archive.space.free_bytes,
+        context.memory_limit,
     ), b""
 
 

@@ -78,6 +78,8 @@ class Layout:
         self._segments: dict[str, _Segment] = {}
         self.float64_size = self._append_section(parsed.tensors, _FLOAT64, 0)
         self.vector_size = self._append_section(parsed.tensors, _FLOAT32, self.float64_size)
+        self.buffer_size = max(self.model_size, self.vector_size)
+        """Of a buffer that can hold a model or a vector."""
         self.value_count = sum(tensor.element_count for tensor in parsed.tensors)
         self.is_float32 = all(tensor.dtype == _FLOAT32 for tensor in parsed.tensors)
         """Whether a vector has the same layout as the model file after its header."""

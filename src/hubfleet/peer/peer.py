@@ -37,6 +37,7 @@ from hubfleet.recovery.lost_peers import LostPeerDialler
 from hubfleet.recovery.participant import RecoveryParticipant
 from hubfleet.recovery.plan import is_recovered
 from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.memory_limit import MemoryLimit
 from hubfleet.runtime.tasks import Signal, get_time, run_until_first
 from hubfleet.storage.disk import Disk
 from hubfleet.transport.keyring import Keyring
@@ -117,6 +118,15 @@ class Peer:
         components.archive.is_awaited = self._publisher.is_awaited
         components.voter.get_contribution_flags = self._get_contribution_flags
         components.batch_barrier.get_contribution = self._get_contribution
+
+    def limit_memory(self, measure_limit: Callable[[], MemoryLimit]) -> None:
+        """Call before run. With too little memory for its layout, the peer stays up, so that a rollback can commit."""
+        context = self._context
+        context.measure_memory_limit, context.memory_limit = measure_limit, measure_limit()
+        context.memory_shortage = shortage = context.memory_limit.describe_shortage(self.layout.buffer_size)
+        if shortage:
+            remedy = "restart it with more memory, or commit a smaller model with `hubfleet model set`"
+            self.trainer_error = f"{shortage}; {remedy}"
 
     async def run(self) -> None:
         """Run until cancelled, or raise RestartRequiredError. The other methods may be called before this one."""

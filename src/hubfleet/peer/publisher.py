@@ -114,6 +114,7 @@ class ModelPublisher:
         if self._has_model(commit):
             await self._verify_files()
         if not self._has_model(commit):
+            self._context.check_memory(commit.record.body.model.size)
             model = await self._components.store.read_model(commit.round, commit.record.body.model)
             if model is None:
                 raise FileNotFoundError(f"the model of round {commit.round} is missing or damaged")
@@ -149,6 +150,7 @@ class ModelPublisher:
         commit = await download.fetch_commit()
         if self._has_model(commit):
             return commit, None
+        self._context.check_memory(commit.record.body.model.size)
         model = await components.store.read_model(round_number, commit.record.body.model)
         return commit, model or await download.fetch_model(commit)
 

@@ -1,20 +1,14 @@
-"""Compares the memory that a peer needs for its model with the limits of its process."""
+"""Reads the limits of this process's memory."""
 
 import functools
-import math
 import resource
 from collections.abc import Iterator
 from pathlib import Path, PurePosixPath
-from typing import NamedTuple
 
 import psutil
 
-from hubfleet.errors import ConfigurationError
+from hubfleet.runtime.memory_limit import MemoryLimit
 
-ROUND_BUFFER_COUNT = 4
-"""The model-sized buffers of any peer: the parent model, the delta, the next model and its own update."""
-API_BUFFER_COUNT = 3
-"""The model-sized buffers for one slot of each kind of API transfer: upload, download and fetch."""
 WORKING_BYTES = 64 * 2**20
 """Connections, records and chunks in transit."""
 THREAD_BYTES = 256 * 2**20
@@ -24,13 +18,6 @@ _CGROUP_ROOT = Path("/sys/fs/cgroup")
 _MEMBERSHIP_PATH = Path("/proc/self/cgroup")
 
 
-class MemoryLimit(NamedTuple):
-    name: str
-    limit_bytes: int
-    base_bytes: int
-    """What the peer needs under this limit, without the model-sized buffers."""
-
-
 @functools.cache
 def _measure_base_usage() -> tuple[int, int, int]:
     """Return the resident, mapped and data bytes at the first call. Later they include a Peer's buffers."""
@@ -38,8 +25,8 @@ def _measure_base_usage() -> tuple[int, int, int]:
     return usage.rss, usage.vms, usage.data
 
 
-def list_memory_limits() -> list[MemoryLimit]:
-    """The first call must precede the first round of the process."""
+def measure_memory_limit() -> MemoryLimit:
+    """Return the tightest limit. The first call must precede the first round of the process."""
     rss_bytes, mapped_bytes, data_bytes = _measure_base_usage()
     resident_bytes = rss_bytes + WORKING_BYTES
     limits = [MemoryLimit("the machine's memory", psutil.virtual_memory().total, resident_bytes)]
@@ -50,7 +37,7 @@ def list_memory_limits() -> list[MemoryLimit]:
     ):
         if (limit_bytes := resource.getrlimit(kind)[0]) != resource.RLIM_INFINITY:
             limits.append(MemoryLimit(name, limit_bytes, used_bytes + WORKING_BYTES + THREAD_BYTES))
-    return limits
+    return min(limits, key=lambda limit: limit.spare_bytes)
 
 
 def read_cgroup_limits() -> Iterator[tuple[Path, int]]:
@@ -63,17 +50,3 @@ def read_cgroup_limits() -> Iterator[tuple[Path, int]]:
             for path in (_CGROUP_ROOT / controllers / item / file_name for item in (group, *group.parents)):
                 if path.is_file() and (value := path.read_text().strip()) != "max":
                     yield path, int(value)
-
-
-def count_transfer_slots(limits: list[MemoryLimit], buffer_bytes: int) -> int:
-    """Return how many API transfers of each kind fit beside a round. Raises ConfigurationError if none does."""
-    limit = min(limits, key=lambda item: item.limit_bytes - item.base_bytes)
-    round_bytes = limit.base_bytes + ROUND_BUFFER_COUNT * buffer_bytes
-    required_bytes = round_bytes + API_BUFFER_COUNT * buffer_bytes
-    if limit.limit_bytes < required_bytes:
-        raise ConfigurationError(
-            f"a peer needs {math.ceil(required_bytes / 1e6):,} MB of memory for a model of "
-            f"{math.ceil(buffer_bytes / 1e6):,} MB, without its trainer, "
-            f"but {limit.name} is {limit.limit_bytes // 10**6:,} MB"
-        )
-    return (limit.limit_bytes - round_bytes) // (API_BUFFER_COUNT * buffer_bytes)

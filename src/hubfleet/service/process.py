@@ -36,7 +36,7 @@ from hubfleet.service.certificates import CertificateService
 from hubfleet.service.events import EventLogger
 from hubfleet.service.limits import limit_blas_threads, raise_file_limit, trim_heap, tune_allocator
 from hubfleet.service.logs import configure_logging
-from hubfleet.service.memory import count_transfer_slots, list_memory_limits
+from hubfleet.service.memory import measure_memory_limit
 from hubfleet.service.releases import LocalInstallation
 from hubfleet.service.signals import run_until_signal
 from hubfleet.service.trainer_check import check_trainer
@@ -119,7 +119,7 @@ async def check_peer(peer_directory: Path, trainer_spec: str | None) -> None:
     """Raise ConfigurationError if run_peer would, or if the trainer cannot start. The peer may be running."""
     config = (directory := PeerDirectory(peer_directory)).config
     with closing(LocalDisk(directory.data_path)) as disk:
-        peer, _ = await _create_peer(directory, disk, directory.read_keyring(), None)
+        peer, _, _ = await _create_peer(directory, disk, directory.read_keyring(), None)
         if trainer_spec is not None:
             TrainingRunner(peer, trainer_spec, config.name, config.site, config.trainer_settings)
         await peer.components.state.load()
@@ -131,8 +131,11 @@ async def check_peer(peer_directory: Path, trainer_spec: str | None) -> None:
 
 async def _create_peer(
     directory: PeerDirectory, disk: LocalDisk, keyring: Keyring, start_ledger: Ledger | None
-) -> tuple[Peer, TlsNetwork]:
-    """Without start_ledger, the peer gets the format of its store, so that it need not restart for it."""
+) -> tuple[Peer, TlsNetwork, Ledger | None]:
+    """Without start_ledger, the peer gets the format of its store, so that it need not restart for it.
+
+    The last result is start_ledger, or else the store's ledger if that could be read.
+    """
     credential_paths = directory.ca_path, directory.certificate_path, directory.key_path
     network = await disk.run(lambda: TlsNetwork(directory.config.listen_address, *credential_paths))
     construct_peer = partial(
@@ -151,10 +154,10 @@ async def _create_peer(
     if start_ledger is None:
         with suppress(TimeoutError, NewerStoreError):  # UpgradeSwitch starts the release of a newer store.
             async with asyncio.timeout(STORE_READ_TIMEOUT_SECONDS):
-                ledger = await peer.components.state.read_ledger()
-            if peer.components.context.has_other_format(ledger):
-                peer = construct_peer(ledger)
-    return peer, network
+                start_ledger = await peer.components.state.read_ledger()
+            if peer.components.context.has_other_format(start_ledger):
+                peer = construct_peer(start_ledger)
+    return peer, network, start_ledger
 
 
 @contextmanager
@@ -194,20 +197,25 @@ async def _serve_peer(
     async with AsyncExitStack() as resources:
         resources.callback(disk.close)
         keyring = await disk.run(lambda: open_keyring(directory))
-        peer, network = await _create_peer(directory, disk, keyring, start_ledger)
+        peer, network, start_ledger = await _create_peer(directory, disk, keyring, start_ledger)
         resources.callback(network.close)
         switch = UpgradeSwitch(peer, network, installation)
         # A box that lacks an address of peer.toml may have changed it, or be the wrong box for a new directory.
         is_new = not await disk.run((directory.data_path / LATEST_MODEL_PATH).exists)
         network.may_lack_address = None if is_new else lambda: _is_original_store(peer)
-        buffer_bytes = max(peer.layout.model_size, peer.layout.vector_size)
-        transfer_count = count_transfer_slots(list_memory_limits(), buffer_bytes)
         context = peer.components.context
+        peer.limit_memory(measure_memory_limit)
+        if context.memory_shortage:
+            # No committed model may end the process, since only running peers can commit another one.
+            if start_ledger and not start_ledger.roster.replacement_rounds:
+                raise ConfigurationError(context.memory_shortage)
+            logger.error("%s", peer.trainer_error)
+        transfer_count = context.memory_limit.count_transfer_slots(peer.layout.buffer_size)
         context.ledger_changed.subscribe(partial(_release_hub_memory, context))
         network.on_accept = context.messenger.accept_connection
         certificates = CertificateService(context, directory, keyring, network)
         create_runner = None
-        if trainer_spec is not None:
+        if trainer_spec is not None and not context.memory_shortage:
             on_submit = observer.on_submit if observer else None
             create_runner = partial(
                 TrainingRunner,

@@ -37,6 +37,7 @@ from hubfleet.errors import InvalidUpdateError, NotFoundError, UnavailableError
 from hubfleet.ledger.record import MAX_SAMPLE_COUNT
 from hubfleet.model.recycling import allocate_small_pages
 from hubfleet.peer.peer import Peer
+from hubfleet.runtime.memory_limit import PEER_BUFFER_COUNT, ROUND_BUFFER_COUNT
 
 LONG_POLL_PATHS = frozenset({"/v1/status", "/v1/training"})
 PUBLIC_PATHS = frozenset({"/v1/status", "/metrics", "/healthz", "/readyz"})
@@ -164,6 +165,8 @@ class Routes:
         # A repeated request must get the id of its update, whichever tensors the model has by now.
         replaced_layout = self._peer.find_replaced_layout(base_round)
         layout = replaced_layout or self._peer.layout
+        buffer_count = ROUND_BUFFER_COUNT if replaced_layout else PEER_BUFFER_COUNT
+        self._peer.components.context.check_memory(layout.buffer_size, buffer_count)
         # Twice the valid size, so that float64 sent for float32 gets the error that names the tensor.
         max_bytes = 2 * (layout.vector_size + len(layout.header)) + 2**20
         with self._explain_replacement(base_round):

@@ -1,0 +1,110 @@
+"""`hubfleet model set` with a model that exceeds the memory of some boxes."""
+
+from contextlib import contextmanager
+from unittest import mock
+
+import pytest
+
+from hubfleet.dissemination.model_buffer import ModelBuffer
+from hubfleet.runtime.memory_limit import MemoryLimit
+from hubfleet.store import deltas
+from simulator.faults.replacements import create_model
+from tests.simulation.fleets import run_to_round
+from tests.simulation.test_model_replacement import run_fleet, set_model
+
+EXTRA_COUNT = 100_000
+"""The large model has about 400 kB, and the initial one a few kB."""
+
+
+def limit_memory(hosts, buffer_count):
+    """The hosts have room for buffer_count of the large model from their next start or admission on."""
+    for host in hosts:
+        host.memory_limit = MemoryLimit("the limit", int(buffer_count * 4 * EXTRA_COUNT))
+
+
+def restart_hosts(hosts):
+    for host in hosts:
+        host.kill()
+        host.start()
+
+
+@contextmanager
+def forbid_large_buffers():
+    create_buffer, load_model = ModelBuffer.__init__, deltas.load_model
+
+    def create_small_buffer(buffer, manifest, *arguments, **options):
+        assert manifest.size < 4 * EXTRA_COUNT
+        create_buffer(buffer, manifest, *arguments, **options)
+
+    def load_small_model(files, key, manifest, chain):
+        assert manifest.size < 4 * EXTRA_COUNT
+        return load_model(files, key, manifest, chain)
+
+    with (
+        mock.patch.object(ModelBuffer, "__init__", create_small_buffer),
+        mock.patch.object(deltas, "load_model", load_small_model),
+    ):
+        yield
+
+
+@pytest.mark.parametrize("short_count", [1, 8])
+def test_file_that_a_member_cannot_run_is_refused_before_its_upload(short_count):
+    with run_fleet() as simulation, forbid_large_buffers():
+        limit_memory(short := simulation.hosts[-short_count:], 6.9)
+        request = simulation.operator.set_model(
+            simulation.hosts[0], create_model(simulation, 0.5, EXTRA_COUNT)
+        )
+        simulation.run_until(lambda: request.error, 10.0, "the refusal")
+        expected = (
+            f"{short_count} of the 8 members that answer lack the memory for the model: {short[0].name}"
+        )
+        assert expected in str(request.error)
+        simulation.wait_for_round(simulation.history.latest_round + 2)
+        assert not simulation.history.replacements
+
+
+def test_box_that_has_missed_the_admission_votes_without_being_a_hub():
+    with run_fleet() as simulation:
+        (absent := simulation.hosts[-1]).kill()
+        limit_memory([absent], 5)
+        round_number = set_model(simulation, simulation.hosts[0], create_model(simulation, 0.5, EXTRA_COUNT))
+        run_to_round(simulation, round_number + 1)
+        assert "MB of memory" in absent.peer.trainer_error
+        assert absent.get_status().is_voter
+        run_to_round(simulation, round_number + 12)
+        for number in range(round_number + 3, round_number + 13):
+            assert absent.name not in simulation.history.views[number].hubs
+
+
+def test_rollback_to_a_larger_model_needs_the_memory_only_on_a_quorum():
+    with run_fleet() as simulation:
+        via, large_model = simulation.hosts[0], create_model(simulation, 0.5, EXTRA_COUNT)
+        run_to_round(simulation, (large_round := set_model(simulation, via, large_model)) + 1)
+        run_to_round(simulation, set_model(simulation, via, create_model(simulation, 0.5, 0)) + 1)
+        limit_memory(simulation.hosts[-4:], 5)
+        request = simulation.operator.set_model(via, large_model, large_round)
+        simulation.run_until(lambda: request.error, 10.0, "the refusal")
+        limit_memory(simulation.hosts[-1:], 8)
+        set_model(simulation, via, large_model, large_round)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_fleet_that_cannot_load_its_model_commits_a_rollback(seed):
+    with run_fleet(seed=seed) as simulation:
+        hosts = simulation.hosts
+        large_round = set_model(simulation, hosts[0], create_model(simulation, 0.5, EXTRA_COUNT))
+        simulation.wait_for_round(large_round + seed, hosts)
+        simulation.run_for(3.0 * seed)
+        simulation.scheduler.ignored_checkers |= {"P4", "P5"}
+        simulation.workload.is_submitting = False
+        limit_memory(hosts, 1)
+        restart_hosts(hosts)
+        with forbid_large_buffers():
+            simulation.run_for(200.0)
+            assert all(host.is_running and host.peer.trainer_error for host in hosts)
+            round_number = set_model(simulation, hosts[1], simulation.history.models[1], 1)
+            simulation.workload.is_submitting = True
+            assert len(run_to_round(simulation, round_number + 3).updates) == len(hosts)
+            assert not any(host.peer.trainer_error for host in hosts)
+        limit_memory(hosts, 8)
+        restart_hosts(hosts)
