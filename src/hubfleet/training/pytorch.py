@@ -1,16 +1,13 @@
 """Adapts a PyTorch module to the Trainer protocol. Needs the `torch` extra; nothing else imports this."""
 
-import contextlib
 import warnings
 from collections import OrderedDict
-from collections.abc import Callable, Iterator, Mapping
-from itertools import filterfalse
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import TypeAlias
 
 import numpy as np
 import torch  # type: ignore[import-not-found, unused-ignore]
-from torch.nn.parameter import is_lazy  # type: ignore[import-not-found, unused-ignore]
 
 from hubfleet.errors import ConfigurationError
 from hubfleet.model.files import encode_weights
@@ -18,6 +15,7 @@ from hubfleet.model.header import Array, get_dtype, is_bfloat16
 from hubfleet.model.kinds import TensorKinds
 from hubfleet.training.fitting import suppress_evaluation_error
 from hubfleet.training.metric_names import TRAINING_PREFIX, assign_unique_names
+from hubfleet.training.pytorch_isolation import preserve_module
 from hubfleet.training.pytorch_kinds import declare_kinds
 from hubfleet.training.trainer import FitContext, FitResult, Weights
 
@@ -89,39 +87,17 @@ def _convert_array(values: Array, needs_copy: bool) -> torch.Tensor:
     return torch.from_numpy(values)
 
 
-@contextlib.contextmanager
-def _preserve_module(module: torch.nn.Module) -> Iterator[None]:
-    """Undo the body's changes to module, except to the values of its parameters, which the caller loads again.
-
-    A deep copy is no alternative: it fails for a pruned module, and a closure would still reach the original.
-    """
-    classes = [(submodule, type(submodule)) for submodule in module.modules()]
-    attributes = [vars(submodule) for submodule in module.modules()]
-    # These hold the parameters, buffers, submodules and hooks.
-    registries = [values.get(name) for name in vars(torch.nn.Module()) for values in attributes]
-    containers = [(item, item.copy()) for item in (*attributes, *registries) if isinstance(item, dict | set)]
-    tensors = [(item, item.data) for item in (*module.parameters(), *module.buffers()) if not is_lazy(item)]
-    # Weight dropout registers a computed tensor as a parameter, and its requires_grad cannot be assigned.
-    gradients = [(item, item.requires_grad, item.grad) for item in module.parameters() if item.is_leaf]
-    # The registry of a TorchScript module is no dict.
-    buffers = [(item._buffers, *entry) for item in module.modules() for entry in item._buffers.items()]
-    for buffer in filterfalse(is_lazy, module.buffers()):
-        buffer.data = buffer.data.clone()  # A non-persistent one is not loaded again.
-    module.zero_grad(set_to_none=True)
-    try:
-        yield
-    finally:
-        for submodule, submodule_class in classes:
-            object.__setattr__(submodule, "__class__", submodule_class)
-        for container, contents in containers:
-            container.clear()
-            container.update(contents)
-        for tensor, data in tensors:
-            tensor.data = data
-        for parameter, requires_grad, gradient in gradients:
-            parameter.requires_grad, parameter.grad = requires_grad, gradient
-        for registry, name, original_buffer in buffers:
-            registry[name] = original_buffer
+def _remove_loading_error(trained: Array, base: Array) -> Array:
+    """A module with a narrower dtype has rounded base, and that rounding must not become an update."""
+    if trained.dtype == base.dtype or trained.shape != base.shape:
+        return trained
+    trained_tensor, base_tensor = (_convert_array(item, needs_copy=True) for item in (trained, base))
+    dtype = torch.promote_types(trained_tensor.dtype, base_tensor.dtype)
+    if dtype == trained_tensor.dtype or not trained_tensor.is_floating_point():
+        return trained
+    change = trained_tensor.to(dtype) - base_tensor.to(trained_tensor.dtype).to(dtype)
+    result: Array = (base_tensor.to(dtype) + change).numpy()
+    return result
 
 
 class TorchTrainer:
@@ -137,24 +113,24 @@ class TorchTrainer:
         self._evaluate = evaluate
 
     def get_initial_weights(self) -> Weights:
+        self._module.train()
         return export_weights(self._module)
 
     def get_tensor_kinds(self) -> TensorKinds:
         return declare_kinds(self._module)
 
     def fit(self, weights: Weights, context: FitContext) -> FitResult | None:
+        # A change of mode may change tensors, as a LoRA layer merges its weights. Models are those of training mode.
+        self._module.train()
         load_weights(self._module, weights)
         aliases = self._module.state_dict().keys() - weights.keys()
         metrics: dict[str, float] = {}
         if self._evaluate:
-            # A change of mode may change tensors, as a LoRA layer merges its weights. Only its reverse undoes that.
-            was_training = self._module.training
             self._module.eval()
-            with _preserve_module(self._module), torch.no_grad(), suppress_evaluation_error(context):
+            with preserve_module(self._module), torch.no_grad(), suppress_evaluation_error(context):
                 metrics = {name: float(item) for name, item in self._evaluate(self._module, context).items()}
-            self._module.train(was_training)
+            self._module.train()
             load_weights(self._module, weights)
-        self._module.train()
         result = self._train(self._module, context)
         if result is None:
             return None
@@ -164,5 +140,10 @@ class TorchTrainer:
         }
         for name, unique_name in assign_unique_names(preferred_names, metrics).items():
             metrics[unique_name] = training_metrics[name]
-        trained = {name: array for name, array in export_weights(self._module).items() if name not in aliases}
+        self._module.train()
+        trained = {
+            name: _remove_loading_error(array, weights.get(name, array))
+            for name, array in export_weights(self._module).items()
+            if name not in aliases
+        }
         return FitResult(trained, sample_count, metrics)

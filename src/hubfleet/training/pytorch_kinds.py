@@ -25,7 +25,7 @@ def declare_kinds(module: torch.nn.Module) -> TensorKinds:
         if tensor.is_floating_point()
         and (
             name in buffers
-            or _get_address(tensor) in buffer_addresses
+            or (_get_address(tensor) in buffer_addresses and not isinstance(tensor, torch.nn.Parameter))
             or name.endswith("_extra_state")
             or (not tensor.requires_grad and is_statistic_name(name))
         )
