@@ -18,6 +18,7 @@ A rollback needs only a quorum. The refusal names the boxes. A peer that could n
 | less | loads no model of that size, also after a rollback. It still votes for a model on its disk, and for a smaller replacement |
 
 Rule S3 is unchanged: a vote needs the verified model on the disk, and a replacement needs only the parent's record.
+A fleet of 5 real processes that the previous code had stopped in this way started under the same limit, reported the shortage, and committed `model set --round`.
 
 | option | result |
 | --- | --- |

@@ -1,6 +1,7 @@
 """`hubfleet model set` with a model that exceeds the memory of some boxes."""
 
 from contextlib import contextmanager
+from dataclasses import replace
 from unittest import mock
 
 import pytest
@@ -8,9 +9,10 @@ import pytest
 from hubfleet.dissemination.model_buffer import ModelBuffer
 from hubfleet.runtime.memory_limit import MemoryLimit
 from hubfleet.store import deltas
+from simulator.config import create_sites
 from simulator.faults.replacements import create_model
 from tests.simulation.fleets import run_to_round
-from tests.simulation.test_model_replacement import run_fleet, set_model
+from tests.simulation.test_model_replacement import FAST_CONFIG, run_fleet, set_model
 
 EXTRA_COUNT = 100_000
 """The large model has about 400 kB, and the initial one a few kB."""
@@ -90,7 +92,9 @@ def test_rollback_to_a_larger_model_needs_the_memory_only_on_a_quorum():
 
 @pytest.mark.parametrize("seed", range(3))
 def test_fleet_that_cannot_load_its_model_commits_a_rollback(seed):
-    with run_fleet(seed=seed) as simulation:
+    with run_fleet(
+        replace(FAST_CONFIG, sites=create_sites(4, 4, 3)), seed
+    ) as simulation:  # It keeps symbols.
         hosts = simulation.hosts
         large_round = set_model(simulation, hosts[0], create_model(simulation, 0.5, EXTRA_COUNT))
         simulation.wait_for_round(large_round + seed, hosts)
@@ -102,6 +106,9 @@ def test_fleet_that_cannot_load_its_model_commits_a_rollback(seed):
         with forbid_large_buffers():
             simulation.run_for(200.0)
             assert all(host.is_running and host.peer.trainer_error for host in hosts)
+            holder = next(host for host in hosts if host.peer.has_model(large_round))
+            transfer = holder.peer.components.symbol_keeper._transfer
+            assert not simulation.call_peer(holder, lambda peer: transfer.find_commit(large_round, True))
             round_number = set_model(simulation, hosts[1], simulation.history.models[1], 1)
             simulation.workload.is_submitting = True
             assert len(run_to_round(simulation, round_number + 3).updates) == len(hosts)

@@ -22,6 +22,7 @@ from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.record import Commit
 from hubfleet.ledger.snapshot import StoredCommit
 from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.memory_limit import ROUND_BUFFER_COUNT
 from hubfleet.runtime.tasks import Signal, collect_responses, get_time
 from hubfleet.transport.messenger import Reply
 
@@ -105,6 +106,9 @@ class RoundRestorer:
 
     async def _decode_round(self, round_number: int, needs_model: bool) -> tuple[Commit, bytearray | None]:
         context, count_symbols = self._context, self._counter.count_symbols
+        if needs_model:
+            layout = context.ledger.find_model_format(context.genesis, round_number).create_layout()
+            context.check_memory(layout.model_size, ROUND_BUFFER_COUNT)
         counts = await count_symbols(round_number, list_bits(context.ledger.expected_peers), needs_model)
         if sum(counts.values()) < REQUIRED_SYMBOL_COUNT:
             counts = await count_symbols(round_number, context.roster.by_id, needs_model)

@@ -19,6 +19,7 @@ from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.record import MAX_CHUNK_BYTES, Commit
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.lru_cache import LruCache
+from hubfleet.runtime.memory_limit import COPY_BUFFER_COUNT
 from hubfleet.runtime.tasks import get_time
 from hubfleet.store.round_store import RoundStore
 from hubfleet.transport.channel import Message, RefusedError
@@ -84,12 +85,18 @@ class SymbolTransfer:
         )
 
     async def find_commit(self, round_number: int, needs_model: bool) -> Commit | None:
-        """Return the commit if this disk has it, and with needs_model, its model. A cached record is no copy."""
+        """Return the commit if this disk has it, and with needs_model, its model and the memory for that.
+
+        A cached record is no copy.
+        """
         store = self._store
         if not store.has_record(round_number) or (needs_model and not store.list_models(round_number)):
             return None
         commit = await store.read_commit(round_number)
-        is_usable = commit and (not needs_model or store.has_round(commit))
+        has_memory = commit and self._context.memory_limit.has_room(
+            commit.record.body.model.size, COPY_BUFFER_COUNT
+        )
+        is_usable = commit and (not needs_model or (store.has_round(commit) and has_memory))
         return commit if commit and is_usable and not self._history.is_undecided(commit) else None
 
     async def encode_copy(self, commit: Commit, owner: int, symbol_count: int, needs_model: bool) -> Buffer:
