@@ -310,9 +310,7 @@ class Archive:
             for number in body.unarchived_rounds
             if self._copies.has_files(number) and number not in store.archived_rounds
         ]
-        return [
-            item for item in (*store.archived_rounds, *unarchived_rounds) if not self.pruner.is_released(item)
-        ]
+        return self.pruner.list_unreleased((*store.archived_rounds, *unarchived_rounds))
 
     async def _repair_old_rounds(self) -> None:
         context = self._context

@@ -76,9 +76,14 @@ class Pruner:
 
     def is_released(self, round_number: int) -> bool:
         """Return whether an operator has released the round, so that no copy of it may be made."""
+        return not self.list_unreleased([round_number])
+
+    def list_unreleased(self, rounds: Iterable[int]) -> list[int]:
+        """Return those of rounds for which is_released is false. It computes the limits once for a whole archive."""
         roster = self._context.roster
-        is_ordered = roster.pruned_round_count <= round_number < self._get_ordered_round_count()
-        return is_ordered or round_number < roster.oldest_record_round
+        oldest_round = roster.oldest_record_round
+        ordered_rounds = range(roster.pruned_round_count, self._get_ordered_round_count())
+        return [number for number in rounds if number >= oldest_round and number not in ordered_rounds]
 
     def announce_change(self, signed: SignedChange) -> None:
         """Flood signed if it is a prune. Call this repeatedly, for as long as the operator waits for the commit."""
