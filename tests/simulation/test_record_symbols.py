@@ -134,6 +134,22 @@ def test_file_of_an_expired_round_stays_until_its_segment_is_durable():
         assert store.count_record_symbols(host.disk.files)[round_number]
 
 
+def test_peer_that_cannot_fetch_encodes_the_expired_records_that_it_has():
+    """A lagging peer stores records without their models, and must not keep them in rounds/ for ever."""
+    with run_fleet(is_audited=False) as simulation:
+        host = simulation.list_other_hosts(list_record_replicas(simulation))[0]
+        components = host.peer.components
+        components.symbol_keeper.can_fetch = lambda: False
+        host.flip_bit(SEGMENT_PATH)
+        measure_margin(simulation)  # It finds the damage.
+        commit = simulation.call_peer(host, lambda _: components.history.fetch_record(1))
+        simulation.call_peer(host, lambda _: components.store.save_commit(commit))
+
+        run_rounds(simulation, 3)
+
+        assert count_record_symbols(host) and not store.has_durable_record(host.disk.files, 1)
+
+
 def test_checker_finds_symbols_that_are_deleted_before_their_segment(monkeypatch):
     async def save_nothing(*arguments):
         pass

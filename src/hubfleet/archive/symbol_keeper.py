@@ -136,7 +136,8 @@ class SymbolKeeper:
             rounds = {*self._store.recent_rounds, *range(held_round + 1 - RECENT_ROUND_COUNT, held_round + 1)}
             rounds.update(self._surplus.safe_counts)
             for number in filter(self._is_due, sorted(rounds)):
-                if number <= held_round and self._store.list_models(number):
+                is_bare_record = self._store.has_record(number) and self._context.ledger.is_pruned(number)
+                if number <= held_round and (is_bare_record or self._store.list_models(number)):
                     await self._store_symbols([number], may_fetch=False)
             await self._wait_for_next_round(held_round)
 
