@@ -12,6 +12,8 @@ Each heartbeat response has two more flags, and each record counts them.
   If a minority would leave too few symbols, each of them encodes enough, up to the whole round, before it deletes its copy.
 - `incomplete_peer_count`: the live peers that lack symbols of an older round. Once the others alone survive any minority, each peer truncates its files to the old cap. A prefix of a file's symbols is a valid file, so that needs no traffic.
 
+On 21 real processes with 11 running, a round's margin was -1 before and is 0 now. Its files went from 1,056 symbols to 931 after the others had returned.
+
 The surplus is written only above twice the disk's reserve, and a low disk gives it up.
 
 | option | why not |
