@@ -199,7 +199,9 @@ class _ServerRun:
             for name, value in vars(item).items():
                 if name.startswith("min_") and name.endswith(("_nodes", "_clients")):
                     setattr(item, name, min(value, self._grid.node_count))
-                elif self._is_probe and name in ("fraction_train", "fraction_fit") and value:
+                elif self._is_probe and name in ("fraction_train", "fraction_fit"):
+                    if not value:
+                        raise ConfigurationError(f"{name} is 0, so it trains no model")
                     setattr(item, name, 1.0)
                 elif name.endswith(("_metrics_aggr_fn", "_metrics_aggregation_fn")) and value:
                     setattr(item, name, partial(flower_probe.aggregate_metrics, value))

@@ -39,6 +39,7 @@ from flwr.clientapp import ClientApp
 from flwr.serverapp import ServerApp
 
 ROUND_COUNT, results = {ROUND_COUNT}, []
+torch.set_num_threads(1)  # On a busy machine, its spinning threads take seconds for each step.
 
 def create_net():
     torch.manual_seed(0)

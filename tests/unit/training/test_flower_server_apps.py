@@ -244,6 +244,12 @@ REFUSED_APPS = {
         "Custom()", LOOP.format("if number == 300: train_config['lr'] = 0.01") + "ROUND_COUNT = 400"
     ),
     "depend on 'rate'": create_legacy_source("Custom(**options)", PLATEAU),
+    "round 11 has train with .*0.1": create_legacy_source(
+        "FedAvg(evaluate_metrics_aggregation_fn=lambda items: history.append(items) or {}, "
+        "on_fit_config_fn=lambda number: {'lr': 0.1 if len(history) >= 10 else 1.0})",
+        "history, ROUND_COUNT = [], 20",
+    ),
+    "fraction_train is 0": create_message_source("FedAvg(fraction_train=0.0)"),
     "start more than once": create_message_source(start=f"{START}\n    {START}"),
     "can call start more": create_message_source(start=f"for _ in range(2): {START}"),
     "sends a query message": create_message_source(
