@@ -11,6 +11,7 @@ from hubfleet.ledger.controls import (
     ConfigPatch,
     check_config,
     check_prune,
+    compute_config_patch,
     merge_config,
     merge_pins,
     select_pins,
@@ -87,7 +88,7 @@ class Change(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fie
     pins: dict[str, _Count | None] = {}
     """None removes a pin. An entry for ALL_SITES also removes the pins of all sites."""
     config: dict[str, Config] | None = None
-    """Replaces Roster.config. The log keeps every change, so the commands use config_patch."""
+    """Replaces Roster.config. The log keeps every change, so sign_change turns it into a config_patch."""
     is_paused: bool | None = None
     signing_keys: dict[str, bytes] | None = None
     """Replaces Roster.signing_keys."""
@@ -182,6 +183,9 @@ def sign_change(
     sign takes a purpose and data. Raises ValueError if the change is invalid or too large.
     """
     last_round = round_number + count_valid_rounds(roster.settings)
+    if (config := fields.pop("config", None)) is not None:
+        config = merge_config(config, fields.get("config_patch", {}))
+        fields["config_patch"] = compute_config_patch(roster.config, config)
     fields.setdefault("ends_legacy_rules", roster.legacy_change_count is None)
     change = Change(roster.version, roster.digest, last_round, **fields)
     if roster.change_base and change.outlasts_lower_priorities:

@@ -44,6 +44,16 @@ def merge_config(config: dict[str, Config], patch: ConfigPatch) -> dict[str, Con
     return {site: values for site, values in sorted(merged.items()) if values}
 
 
+def compute_config_patch(old: dict[str, Config], new: dict[str, Config]) -> ConfigPatch:
+    """Return the smallest patch that turns old into new. repr tells 1, 1.0 and True apart."""
+    patch: ConfigPatch = {}
+    for site in sorted({*old, *new}):
+        old_values, values = old.get(site, {}), new.get(site, {})
+        if keys := [key for key in old_values | values if repr(old_values.get(key)) != repr(values.get(key))]:
+            patch[site] = {key: values.get(key) for key in keys}
+    return patch
+
+
 def select_config(config: dict[str, Config], site: str) -> Config:
     """Return the values that the trainers of site get."""
     return config.get(ALL_SITES, {}) | config.get(site, {})

@@ -72,7 +72,7 @@ def test_removal_outlasts_pins_of_the_admin_key_which_commit_once():
 @pytest.mark.parametrize("fields", [{"signer": KEY, "pins": {ALL_SITES: 0}}, {"config": {}}])
 def test_change_of_a_key_or_of_the_whole_config_needs_its_own_version(fields):
     ledger = create_keyed_ledger()
-    signed, later = sign(ledger, **fields), commit_key_change(ledger)
+    signed, later = encode_unchecked(ledger.roster, **fields), commit_key_change(ledger)
     assert later.is_decided(signed.decode())
     with pytest.raises(ValueError, match="not the current roster"):
         later.build_roster(signed)
@@ -139,7 +139,9 @@ def test_config_of_each_round_follows_from_patches_and_whole_configs(seed):
         )
         values = {item: old for item, old in expected[-1].items() if item != (site, key)}
         if rng.random() < 0.1:
-            ledger, values = commit_change(ledger, config={site: {key: number}}), {(site, key): number}
+            config, values = {site: {key: number}}, {(site, key): number}
+            signed = rng.choice([sign(ledger, config=config), encode_unchecked(ledger.roster, config=config)])
+            ledger = commit_signed(ledger, signed)
         else:
             ledger = commit_change(ledger, config_patch={site: {key: value}})
             values |= {} if value is None else {(site, key): value}
@@ -152,6 +154,12 @@ def test_config_of_each_round_follows_from_patches_and_whole_configs(seed):
             if site == scope
         }
         assert ledger.find_config(number, "s1") == merged
+
+
+def test_whole_config_is_signed_as_its_differences():
+    ledger = commit_change(create_keyed_ledger(), config={"s0": {"a": 1, "b": 2, "c": 3}, "s1": {"a": 1}})
+    change = sign(ledger, config={"s0": {"a": True, "b": 2}, "s1": {"a": 1}}).decode()
+    assert (change.config, change.config_patch) == (None, {"s0": {"a": True, "c": None}})
 
 
 def test_pin_ends_with_the_last_member_of_its_site():
