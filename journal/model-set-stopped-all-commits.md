@@ -19,7 +19,9 @@ The transfer can outlast a signed change, and an admin's pin outdates one. So th
 | Stage on disk | Not built: the download needs the buffer anyway, and no vote depends on it |
 | Serve every request at once | Simulated at 0.2 Mbit/s: ten replies shared the uplink, and the source's own catch-up missed promise P4 |
 | Also pace the replies at 75% of the stated uplink | Still missed it: a reply of 4 chunks held the source's requests on that connection for 40 s |
-| **Also limit a request to half a second of the source's uplink, or one chunk** | Chosen. 16 MB at 0.2 Mbit/s took 1,350 s beside the box's own uploads, where the link alone needs 640 s, and no promise was missed |
+| Also limit a request to half a second of the source's uplink, or one chunk | Kept. 16 MB at 0.2 Mbit/s took 1,350 s beside the box's own uploads, where the link alone needs 640 s, and no promise was missed |
+| Every box of the source's site exports | With 7 boxes behind 10 Mbit/s, each of 16 chunks left the site 5 times, and 80 MB took 270 s. The command also took the copies on the LAN for progress |
+| **Only the source exports, unless that stalls; the progress is that of other sites** | Chosen: 22 transfers and 130 s, where the link needs 64 s |
 
 ## Elsewhere
 
@@ -28,7 +30,7 @@ The checks before a change (disk space, round trips, dialable members) were skip
 
 ## Cost
 
-One more model in each peer's memory during the command, about a heartbeat per hop before the offer, and three new messages. A box without a stated uplink does not pace its replies. Not measured above 17 simulated peers.
+One more model in each peer's memory during the command, about a heartbeat per hop before the offer, and three new messages. A box without a stated uplink does not pace its replies. With 134 simulated peers, 80 MB through a fast site committed after 17 s. It was not measured above that.
 
 ## Tests
 

@@ -159,8 +159,20 @@ def test_no_round_waits_for_several_models_that_do_not_spread():
         assert not simulation.history.replacements
 
 
-def test_rounds_keep_their_period_while_a_file_spreads_from_a_slow_box():
-    with Simulation(SLOW_SOURCE_CONFIG) as simulation:
+@pytest.mark.parametrize(
+    ("site_size", "is_outbound_only", "max_seconds"), [(1, False, 900), (3, False, 900), (4, True, 1200)]
+)
+def test_rounds_keep_their_period_while_a_file_spreads_from_a_slow_box(
+    site_size, is_outbound_only, max_seconds
+):
+    """The operator's checker also requires that the command sees the progress of the transfer."""
+    *fast_sites, slow_site = SLOW_SOURCE_CONFIG.sites
+    config = replace(
+        SLOW_SOURCE_CONFIG,
+        sites=(*fast_sites, replace(slow_site, peer_count=site_size, is_outbound_only=is_outbound_only)),
+        coordinates_per_peer=4_000_000 // (4 + site_size),
+    )
+    with Simulation(config) as simulation:
         run_to_round(simulation, 2)
         request = simulation.operator.set_model(simulation.hosts[-1], create_model(simulation, 0.5, 0))
         start_time, history = simulation.now, simulation.history
@@ -169,7 +181,7 @@ def test_rounds_keep_their_period_while_a_file_spreads_from_a_slow_box():
             assert (
                 simulation.wait_for_round(history.latest_round + 1) < 1.5 * simulation.settings.round_period
             )
-        assert 320 < simulation.now - start_time < 900  # The uplink needs 320 s for one copy.
+        assert 320 < simulation.now - start_time < max_seconds  # The uplink needs 320 s for one copy.
         assert all(history.views[number].updates for number in range(3, history.latest_round - 1))
         simulation.run_until(lambda: not list_staging_hosts(simulation), 60.0, "the release of the model")
 

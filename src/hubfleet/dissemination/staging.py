@@ -19,7 +19,7 @@ from hubfleet.dissemination.download import Download
 from hubfleet.dissemination.import_policy import find_upstream
 from hubfleet.dissemination.model_buffer import ModelBuffer
 from hubfleet.dissemination.target import Target
-from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap
+from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, list_bits
 from hubfleet.ledger.record import ModelManifest, RoundNumber
 from hubfleet.ledger.roster import PeerId
 from hubfleet.overlay.lazy_broadcast import LazyBroadcast
@@ -35,6 +35,7 @@ LEASE_TIMEOUT_FACTOR = 10
 """In failure timeouts. The source raises the sequence once per failure timeout."""
 COUNT_SEQUENCE_COUNT = 4
 """The holders are counted anew after this many sequences, since a restart loses the model."""
+EXPORT_TIMEOUT_FACTOR = 6
 POLL_HEARTBEATS = 0.25
 
 
@@ -49,6 +50,8 @@ class StagingState(Message, frozen=True):
     """The source's Roster.last_replacement_round. A later one ends the staging."""
     holders: bytes = b""
     """Bitmap of the peers that have the whole model."""
+    sent_percent: int = 0
+    """The largest part of the model that a peer outside the source's site has."""
 
     @property
     def rank(self) -> tuple[int, bool, bytes, int]:
@@ -56,7 +59,7 @@ class StagingState(Message, frozen=True):
 
     @property
     def count_id(self) -> tuple[int, bytes]:
-        """The holders of two states are merged only if this is equal."""
+        """The progress of two states is merged only if this is equal."""
         return self.sequence // COUNT_SEQUENCE_COUNT, self.sha256
 
 
@@ -115,12 +118,9 @@ class ModelStaging:
     def count_holders(self) -> int:
         return (decode_bitmap(self._state.holders) & self._context.roster.bitmap).bit_count()
 
-    def measure_sent_share(self, manifest: ModelManifest) -> float:
-        """Return the share of the chunks that some neighbour has."""
-        chunks = 0
-        for offered in self._server.adverts.list_sources(self._create_target(manifest)).values():
-            chunks |= offered & manifest.nonempty_chunks
-        return chunks.bit_count() / manifest.nonempty_chunks.bit_count()
+    @property
+    def sent_percent(self) -> int:
+        return self._state.sent_percent
 
     def _create_target(self, manifest: ModelManifest) -> Target:
         live_peers = self._context.ledger.expected_peers
@@ -158,7 +158,10 @@ class ModelStaging:
             return
         if latest.count_id == other.count_id and not (latest.is_ended or other.is_ended):
             holders = decode_bitmap(latest.holders) | decode_bitmap(other.holders)
-            latest = msgspec.structs.replace(latest, holders=encode_bitmap(holders))
+            sent_percent = max(latest.sent_percent, other.sent_percent)
+            latest = msgspec.structs.replace(
+                latest, holders=encode_bitmap(holders), sent_percent=sent_percent
+            )
         if latest == known:
             return
         if latest.sha256 != known.sha256:
@@ -206,10 +209,10 @@ class ModelStaging:
             await self._create_buffer()
         if (buffer := server.staged) is None:
             return
+        self._report_progress(buffer)
         if buffer.is_complete:
             self._download = None
-            holders = encode_bitmap(1 << context.peer_id)
-            self._merge_state(msgspec.structs.replace(self._state, holders=holders))
+            self._link_other_site()
             return
         if buffer in server.buffers.values():
             return  # The round of the change has taken the download over.
@@ -217,7 +220,7 @@ class ModelStaging:
         download = self._download = self._download or Download(
             context, target, buffer, False, False, self._changed, server.schedule_advert, Priority.ARCHIVE
         )
-        sources, missing = server.adverts.list_sources(target), buffer.all_chunks & ~buffer.chunks
+        sources, missing = self._list_sources(download), buffer.all_chunks & ~buffer.chunks
         is_supplied = any(chunks & missing for chunks in sources.values())
         if download.policy.is_importer and not is_supplied and now > self._link_time:
             self._link_time = now + context.settings.failure_timeout  # Links are redrawn, and peers fail.
@@ -226,6 +229,38 @@ class ModelStaging:
         local, remote = download.policy.split_sources(sources, missing, (), now)
         download.request_chunks(local, context.transfer_engine.lan_downlink)
         download.request_chunks(remote, context.transfer_engine.wan_downlink)
+
+    def _list_sources(self, download: Download) -> dict[int, int]:
+        """Of its site only the source exports, unless that stalls, since all boxes would send each chunk repeatedly."""
+        context, source = self._context, self._state.source
+        sources = self._server.adverts.list_sources(download.target)
+        chunk_seconds = download.target.manifest.chunk_size / download.policy.get_rate(source)
+        stall_timeout = EXPORT_TIMEOUT_FACTOR * (context.settings.failure_timeout + chunk_seconds)
+        if context.is_in_site(source) or download.get_idle_seconds() > stall_timeout:
+            return sources
+        site = context.get_site(source)
+        return {
+            key: chunks for key, chunks in sources.items() if key == source or context.get_site(key) != site
+        }
+
+    def _link_other_site(self) -> None:
+        """A source that is no gateway and cannot be dialled has no link over which to export."""
+        context, now = self._context, get_time()
+        if self._state.source != context.peer_id or self._links.list_remote() or now < self._link_time:
+            return
+        self._link_time = now + context.settings.failure_timeout
+        live_peers = list_bits(context.ledger.expected_peers & context.roster.bitmap)
+        if peer_ids := [
+            item for item in live_peers if context.is_dialable(item) and not context.is_in_site(item)
+        ]:
+            self._links.add_link(context.rng.choice(peer_ids))
+
+    def _report_progress(self, buffer: ModelBuffer) -> None:
+        context, state = self._context, self._state
+        is_sent = not context.is_in_site(state.source)
+        sent_percent = 100 * buffer.chunks.bit_count() // buffer.all_chunks.bit_count() if is_sent else 0
+        holders = encode_bitmap(buffer.is_complete << context.peer_id)
+        self._merge_state(msgspec.structs.replace(state, holders=holders, sent_percent=sent_percent))
 
     async def _create_buffer(self) -> None:
         """The buffer is complete at once if a stored round has the model."""

@@ -192,11 +192,11 @@ class Changes:
             return None
         if (source := self.staging.find_rival_source(attempt.replacement.sha256)) is not None:
             return f"another `model set`, through {roster.get_name(source)}"
-        if (manifest := self._find_model(attempt)) is None:
+        if self._find_model(attempt) is None:
             return UPLOAD_STEP
         if (holder_count := self.staging.count_holders()) >= roster.quorum_size:
             return None
-        attempt.sent_percent = max(attempt.sent_percent, int(100 * self.staging.measure_sent_share(manifest)))
+        attempt.sent_percent = max(attempt.sent_percent, self.staging.sent_percent)
         attempt.holder_count = max(attempt.holder_count, holder_count)
         return (
             f"{STAGING_STEP}: {attempt.sent_percent}% sent, "
