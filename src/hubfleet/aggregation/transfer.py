@@ -180,6 +180,9 @@ class Transfers:
         reply = await self._send_offer(vector, target, kind, may_forward)
         if not (reply.is_complete or reply.conflicts):
             chunks = [*self.chunk_layout.chunks]
+            if reply.present_blocks:
+                missing.intersection_update(self._list_missing_chunks(vector, reply, chunks))
+                progress.skip_chunks(len(chunks) - len(missing))
             if not await self._send_chunks(
                 vector, target, kind, chunks, confirm_chunks, reply, pacer, may_forward
             ):
@@ -199,14 +202,8 @@ class Transfers:
 
         on_change receives chunks, and whether target has them. It may have lost some that it had confirmed.
         """
-        chunk_layout = self.chunk_layout.with_sizes(vector.manifest.chunk_sizes)
         reply = await self._send_offer(vector, target, VectorKind.SHARD, may_forward=True)
-        absent = 0 if reply.is_complete else ~decode_bitmap(reply.present_blocks)
-        missing = [
-            index
-            for index in chunks
-            if absent & make_bitmap(chunk_layout.get_blocks(range(index, index + 1)))
-        ]
+        missing = self._list_missing_chunks(vector, reply, chunks)
         on_change(missing, False)
         on_change(set(chunks).difference(missing), True)
         link = self._context.transfer_engine.get_uplink(target)
@@ -220,6 +217,15 @@ class Transfers:
             link,
             may_forward=True,
         )
+
+    def _list_missing_chunks(self, vector: WeightedSum, reply: OfferReply, chunks: list[int]) -> list[int]:
+        chunk_layout = self.chunk_layout.with_sizes(vector.manifest.chunk_sizes)
+        absent = 0 if reply.is_complete else ~decode_bitmap(reply.present_blocks)
+        return [
+            index
+            for index in chunks
+            if absent & make_bitmap(chunk_layout.get_blocks(range(index, index + 1)))
+        ]
 
     async def _send_chunks(
         self,

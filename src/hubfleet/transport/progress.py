@@ -24,6 +24,11 @@ class Progress:
             self.remaining_count = count
             self._samples.append((now, count))
 
+    def skip_chunks(self, count: int) -> None:
+        """Subtract chunks that were finished before the start, and so show no rate."""
+        self.remaining_count -= count
+        self._samples = deque((time, remaining_count - count) for time, remaining_count in self._samples)
+
     @property
     def duration(self) -> float:
         """The seconds that the work took, or infinity while it is unfinished."""
