@@ -14,6 +14,7 @@ from simulator.faults.upgrades import Upgrades
 from simulator.keyring import sign_as_admin
 from simulator.releases import FIRST_RELEASE, SimulatedInstallation
 from simulator.runner import run_seed
+from simulator.store import STATE_PATH
 from simulator.violation import Violation
 from tests.simulation.fleets import create_config, run_to_round
 from tests.simulation.test_controls import commit_change
@@ -37,8 +38,22 @@ def list_releases(hosts):
     return {host.installation.running for host in hosts}
 
 
-def wait_for_switch(simulation, hosts):
-    simulation.run_until(lambda: list_releases(hosts) == {RELEASE}, 30, f"the switch of {hosts}")
+def wait_for_switch(simulation, hosts, release=RELEASE):
+    simulation.run_until(lambda: list_releases(hosts) == {release}, 30, f"the switch of {hosts}")
+
+
+def assert_start_waits_for_next_release(simulation, upgrades, host):
+    """host has a store of RELEASE, and has installed only NEXT_RELEASE."""
+    state = bytes(host.disk.files.find_inode(STATE_PATH).data)
+    host.start()
+    simulation.run_for(60)
+    assert host.installation.running == FIRST_RELEASE
+    assert "release 1.1.0: not installed" in host.get_status().upgrade_error
+    assert host.disk.files.find_inode(STATE_PATH).data == state
+    upgrades.install_release(simulation.hosts, NEXT_RELEASE)
+    upgrades.submit_order(simulation.hosts[-1], NEXT_RELEASE)
+    wait_for_switch(simulation, simulation.hosts, NEXT_RELEASE)
+    simulation.finish()
 
 
 def commit_on_one_host(simulation):
@@ -198,19 +213,47 @@ def test_box_that_has_lost_its_release_starts_no_later_one():
         simulation.run_for(10)
         host.kill()
         host.installation.installed = {FIRST_RELEASE, NEXT_RELEASE}
-        host.start()
-        with pytest.raises(Violation, match="cannot open the store"):
-            simulation.run_for(10)
+        assert_start_waits_for_next_release(simulation, upgrades, host)
 
 
 def test_box_that_has_lost_its_release_and_its_proof_starts_no_later_one():
     with Simulation(CONFIG) as simulation:
-        stage_release(simulation).submit_order(host := simulation.hosts[0], RELEASE)
+        (upgrades := stage_release(simulation)).submit_order(host := simulation.hosts[0], RELEASE)
         wait_for_switch(simulation, simulation.hosts)
         simulation.wait_for_round(simulation.history.latest_round + 1, simulation.hosts)
         host.kill()
         host.flip_bit(PROOF_PATH)
         host.installation.installed = {FIRST_RELEASE, NEXT_RELEASE}
+        assert_start_waits_for_next_release(simulation, upgrades, host)
+
+
+@pytest.mark.parametrize("direction", ["inbound", "outbound"])
+def test_absent_box_follows_after_the_release_of_its_store_is_deleted(direction):
+    with Simulation(CONFIG) as simulation:
+        upgrades, (*others, absent) = stage_release(simulation), simulation.hosts
+        upgrades.submit_order(absent, RELEASE)
+        wait_for_switch(simulation, simulation.hosts)
+        simulation.wait_for_round(simulation.history.latest_round + 1, simulation.hosts)
+        absent.lose_power()
+        upgrades.install_release(simulation.hosts, NEXT_RELEASE)
+        upgrades.submit_order(others[0], NEXT_RELEASE)
+        wait_for_switch(simulation, others, NEXT_RELEASE)
+        absent.installation.installed.remove(RELEASE)
+        pairs = [(host.id, absent.id) for host in others]
+        simulation.network.dropped_dials = {pair if direction == "outbound" else pair[::-1] for pair in pairs}
+        absent.start()
+        wait_for_switch(simulation, [absent], NEXT_RELEASE)
+        simulation.network.dropped_dials = set()
+        simulation.finish()
+
+
+def test_box_with_a_newer_store_and_no_later_release_exits():
+    with Simulation(CONFIG) as simulation:
+        stage_release(simulation).submit_order(host := simulation.hosts[0], RELEASE)
+        wait_for_switch(simulation, simulation.hosts)
+        simulation.wait_for_round(simulation.history.latest_round + 1, simulation.hosts)
+        host.kill()
+        host.installation.installed = {FIRST_RELEASE}
         host.start()
         with pytest.raises(Violation, match="cannot open the store"):
             simulation.run_for(10)

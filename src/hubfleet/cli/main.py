@@ -81,6 +81,7 @@ def main() -> None:
     if sys.argv[1:2] == ["run"]:  # Before its imports, which take most of the start-up time.
         for signal_number in (signal.SIGINT, signal.SIGTERM):
             signal.signal(signal_number, _exit_before_start)
+            signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal_number])  # An upgrade blocks it for its exec.
     # OpenBLAS starts one thread per core when NumPy is imported, so the commands are imported after this.
     os.environ.setdefault(BLAS_THREAD_VARIABLE, "1")
     try:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import math
 import random
+import sys
 from collections.abc import Callable, Sequence
 from typing import Literal
 
@@ -40,6 +41,7 @@ from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.memory_limit import MemoryLimit
 from hubfleet.runtime.tasks import Signal, get_time, run_until_first
 from hubfleet.storage.disk import Disk
+from hubfleet.storage.durable import NewerStoreError
 from hubfleet.transport.keyring import Keyring
 from hubfleet.transport.network import Network
 from hubfleet.views import (
@@ -134,7 +136,8 @@ class Peer:
         try:
             await self._context.tasks.run()
         finally:
-            self._network.close()
+            if not isinstance(sys.exception(), NewerStoreError):  # UpgradeSwitch then waits for a greeting.
+                self._network.close()
 
     async def _start(self) -> None:
         context, components = self._context, self.components

@@ -38,12 +38,11 @@ from hubfleet.service.limits import limit_blas_threads, raise_file_limit, trim_h
 from hubfleet.service.logs import configure_logging
 from hubfleet.service.memory import measure_memory_limit
 from hubfleet.service.releases import LocalInstallation
-from hubfleet.service.signals import run_until_signal
+from hubfleet.service.signals import StopFlag, run_until_signal
 from hubfleet.service.trainer_check import check_trainer
 from hubfleet.service.update_tracker import UpdateTracker
 from hubfleet.storage.durable import NewerStoreError
 from hubfleet.storage.local_disk import LocalDisk
-from hubfleet.training.loader import validate_trainer_spec
 from hubfleet.training.runner import TrainingRunner
 from hubfleet.transport.address import parse_address
 from hubfleet.transport.keyring import Keyring
@@ -88,19 +87,17 @@ def run_peer(
     raise_file_limit()
     limit_blas_threads()
     tune_allocator()
-    if trainer_spec is not None:
-        validate_trainer_spec(trainer_spec)
     settings = {**directory.config.trainer_settings, **(trainer_settings or {})}
     arguments = [str(directory.path.absolute()), f"--log-level={log_level.lower()}"]
     arguments += [f"--trainer={trainer_spec}"] if trainer_spec else []
     installation = LocalInstallation(releases_directory or directory.path / "releases", arguments)
     serve_peer = partial(_serve_peer, directory, trainer_spec, settings, observer, installation)
     with directory.lock(), _create_shutdown_timer() as timer:
-        start_ledger = None
-        while timer.ident is None:
+        start_ledger, stop_flag = None, StopFlag()
+        while timer.ident is None and not stop_flag.is_set:
             try:
                 serving = serve_peer(LocalDisk(directory.data_path), start_ledger)
-                uvloop.run(run_until_signal(serving, timer.start))
+                uvloop.run(run_until_signal(serving, timer.start, stop_flag=stop_flag))
                 break
             except RestartRequiredError as error:
                 logger.warning("restarting: %s", error)
@@ -109,7 +106,7 @@ def run_peer(
             except SwitchRequiredError as error:
                 if timer.ident is None:  # A stop signal may have arrived while the peer was ending.
                     logger.warning("%s", error)
-                    installation.execute_release(error.release)
+                    installation.execute_release(error.release, stop_flag)
             gc.collect()  # The components of the ended Peer form cycles, and hold its models.
             trim_heap()
     logger.info("stopped")
@@ -212,10 +209,13 @@ async def _serve_peer(
             logger.error("%s", peer.trainer_error)
         transfer_count = context.memory_limit.count_transfer_slots(peer.layout.buffer_size)
         context.ledger_changed.subscribe(partial(_release_hub_memory, context))
-        network.on_accept = context.messenger.accept_connection
+        accept_connection = (
+            context.messenger.accept_connection
+        )  # Without a store, it would drop the greeting.
+        network.on_accept = lambda connection: switch.is_store_newer or accept_connection(connection)
         certificates = CertificateService(context, directory, keyring, network)
         create_runner = None
-        if trainer_spec is not None and not context.memory_shortage:
+        if trainer_spec is not None:
             on_submit = observer.on_submit if observer else None
             create_runner = partial(
                 TrainingRunner,
@@ -225,7 +225,8 @@ async def _serve_peer(
                 settings=trainer_settings,
                 on_submit=on_submit,
             )
-            create_runner(config.site)  # It refuses invalid settings.
+            if not await _is_trainer_valid(peer, partial(create_runner, config.site), installation):
+                create_runner = None
 
         metrics, monitor = PeerMetrics(peer), FleetMonitor(peer, network.get_other_versions)
         update_tracker, event_logger = UpdateTracker(peer, metrics), EventLogger(peer, monitor)
@@ -247,11 +248,29 @@ async def _serve_peer(
         )
         coroutines = [switch.run_peer(), monitor.run(), update_tracker.run(), event_logger.run()]
         coroutines.append(certificates.run())
-        if create_runner:
+        if create_runner and not context.memory_shortage:
             coroutines.append(_run_trainer(context, create_runner))
         if observer:
             coroutines.append(observer.run(peer))
         await run_concurrently(coroutines)
+
+
+async def _is_trainer_valid(
+    peer: Peer, create_runner: Callable[[], TrainingRunner], installation: LocalInstallation
+) -> bool:
+    """Raise ConfigurationError for an invalid trainer or settings, unless a later release is installed.
+
+    That release may accept them, and this one must run to find out whether the fleet has switched to it.
+    """
+    try:
+        create_runner()
+    except ConfigurationError as error:
+        if not await installation.list_releases():
+            raise
+        peer.trainer_error = f"release {installation.running} cannot train: {error}"
+        logger.warning("%s", peer.trainer_error)
+        return False
+    return True
 
 
 async def _run_trainer(context: PeerContext, create_runner: Callable[[str], TrainingRunner]) -> None:

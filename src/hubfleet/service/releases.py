@@ -1,6 +1,7 @@
 """The releases on a box: one virtual environment for each, at RELEASES_DIRECTORY/VERSION.
 
-Every release must accept the options of `run` that an earlier one passes here, and print its version for --check.
+Every release must accept the options of `run` that an earlier one passes here, print its version for --check,
+and unblock the stop signals.
 """
 
 import asyncio
@@ -11,10 +12,10 @@ import subprocess
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import NoReturn
 
 from hubfleet.errors import ConfigurationError
 from hubfleet.runtime.shared_stderr import shared_stderr
+from hubfleet.service.signals import StopFlag, defer_stop_signals
 from hubfleet.upgrade.proof import Release
 
 CHECK_TIMEOUT_SECONDS = 120.0
@@ -59,9 +60,13 @@ class LocalInstallation:
             return errors.rpartition("\n")[2] or f"its check has exited with code {process.returncode}"
         return None if output == str(release) else f"{command[0]} has the version {output[:40]!r}"
 
-    def execute_release(self, release: Release) -> NoReturn:
-        """The process keeps its id, so neither a service manager nor a container sees an exit."""
+    def execute_release(self, release: Release, stop_flag: StopFlag) -> None:
+        """Returns only if stop_flag is set. The process keeps its id, so no service manager sees an exit."""
         shared_stderr.drain()
+        if not stop_flag.is_set:
+            defer_stop_signals()
+        if stop_flag.is_set:
+            return
         command = self._build_command(release)
         try:
             os.execv(command[0], command)

@@ -6,15 +6,17 @@ spec/upgrade.pml checks these rules.
 """
 
 import asyncio
+import itertools
 import logging
-from contextlib import suppress
+from contextlib import closing, suppress
 from functools import partial
-from typing import Protocol
+from typing import NoReturn, Protocol
 
 from hubfleet.ledger.epoch import Epoch
+from hubfleet.ledger.roster import Member
 from hubfleet.peer.peer import Peer
 from hubfleet.runtime.rate_limit import RateLimiter
-from hubfleet.runtime.tasks import Signal, get_time, run_concurrently
+from hubfleet.runtime.tasks import Signal, TaskOwner, get_time, run_concurrently
 from hubfleet.storage.durable import NewerStoreError, replace_file
 from hubfleet.transport.admission import Access
 from hubfleet.transport.network import Network
@@ -56,6 +58,8 @@ class SwitchRequiredError(Exception):
 class UpgradeSwitch:
     def __init__(self, peer: Peer, network: Network, installation: Installation) -> None:
         self.proof = Proof(b"")
+        self.is_store_newer = False
+        """Whether this release cannot open the store, so that the peer only exchanges greetings."""
         self._peer = peer
         self._context = context = peer.components.context
         self._network = network
@@ -78,13 +82,52 @@ class UpgradeSwitch:
         await self._switch_if_staged()
         try:
             await run_concurrently([self._peer.run(), self._follow_upgrades()])
-        except NewerStoreError:  # A later release has run here, and PROOF_PATH may be lost.
-            names = await self._context.disk.run(partial(self._context.disk.list_directory, "."))
-            for release in await self._installation.list_releases():
+        except NewerStoreError as error:  # A later release has run here, and it or PROOF_PATH may be lost.
+            self.is_store_newer = True
+            await run_concurrently([self._wait_for_release(error), self._collect_greetings()])
+
+    async def _wait_for_release(self, error: NewerStoreError) -> NoReturn:
+        """Switch once a marker or a proof names a release that opens the store. Raise error if none is installed."""
+        context = self._context
+        while releases := await self._installation.list_releases():
+            names = await context.disk.run(partial(context.disk.list_directory, "."))
+            for release in releases:
                 is_committed = MARKER_PATH_FORMAT.format(release) in names
                 if is_committed and await self._installation.check_release(release) is None:
-                    raise SwitchRequiredError(release) from None
-            raise
+                    raise SwitchRequiredError(release)
+            proof = self.proof
+            await self._switch_if_staged(f"{error}; waiting for a member to name the fleet's release")
+            if self.proof is proof:
+                await self._changed.wait(RETRY_HEARTBEATS * context.heartbeat_interval)
+        raise error
+
+    async def _collect_greetings(self) -> None:
+        """Listen, and dial the provisioned roster, since the current one is in the store. The own site comes first."""
+        context, dials = self._context, TaskOwner()
+        await asyncio.sleep(context.heartbeat_interval)
+        await context.messenger.open_listener()
+        members = [
+            item
+            for item in context.roster.members
+            if item.id != context.peer_id and context.is_dialable(item.id)
+        ]
+        context.rng.shuffle(members)
+        members.sort(key=lambda member: not context.is_in_site(member.id))
+
+        async def dial_members() -> None:
+            for member in itertools.cycle(members):
+                dials.spawn(self._exchange_greetings(member))
+                await asyncio.sleep(1 / OUTDATED_DIALS_PER_SECOND)
+
+        await run_concurrently([dials.run(), dial_members()])
+
+    async def _exchange_greetings(self, member: Member) -> None:
+        timeout = self._context.settings.request_timeout
+        with suppress(OSError):
+            async with asyncio.timeout(timeout):
+                connection = await self._network.connect(member.id, member.address)
+            with closing(connection):
+                await asyncio.sleep(timeout)
 
     def get_outdated_peers(self) -> dict[int, str]:
         """Return the running release of the peers that have recently connected with the proof of a later one."""
@@ -163,8 +206,11 @@ class UpgradeSwitch:
             is_latest = any(release := decode_release(order)) and release >= self.proof.release
             self._set_proof(Proof.sign(order, round_number, context.keyring) if is_latest else self.proof)
 
-    async def _switch_if_staged(self) -> None:
-        """The proof is durable first, so that the command line of the old release starts the new one from then on."""
+    async def _switch_if_staged(self, default_error: str | None = None) -> None:
+        """The proof is durable first, so that the command line of the old release starts the new one from then on.
+
+        default_error becomes Peer.upgrade_error if no switch has failed.
+        """
         proof, disk, error = self.proof, self._context.disk, None
         try:
             if self._saved_release < proof.release:
@@ -184,6 +230,6 @@ class UpgradeSwitch:
             error = f"cannot write data/{PROOF_PATH}: {write_error}"
         if error:
             error = f"round {proof.round} has upgraded the fleet to release {proof.release}: {error}"
-            if error != self._peer.upgrade_error:
-                logger.error("%s", error)
+        if (error := error or default_error) and error != self._peer.upgrade_error:
+            logger.error("%s", error)
         self._peer.upgrade_error = error
