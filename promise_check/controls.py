@@ -35,12 +35,12 @@ def list_controls(events: list[dict], last_round: int) -> list[Controls]:
 
 def list_released_rounds(events: list[dict], last_round: int) -> set[int]:
     """Return the rounds whose models the retention settings have released by `last_round`."""
-    return {
-        number
-        for latest_round, controls in enumerate(list_controls(events, last_round))
-        for number in range(latest_round + 1 - controls.keep_rounds if controls.keep_rounds else 0)
-        if number not in controls.pins.values() and (not controls.keep_every or number % controls.keep_every)
-    }
+    released, kept = set(), set()
+    for latest_round, controls in enumerate(list_controls(events, last_round)):
+        old_rounds = range(latest_round + 1 - controls.keep_rounds if controls.keep_rounds else 0)
+        kept.update(old_rounds[:: controls.keep_every] if controls.keep_every else ())
+        released.update(set(old_rounds).difference(kept, controls.pins.values()))
+    return released
 
 
 def _list_recorded_controls(history: History) -> list[Controls]:

@@ -78,14 +78,20 @@ class Membership:
     def is_expired(self, round_number: int, latest_round: int) -> bool:
         """Return whether keep_rounds has excluded round_number in any ledger up to latest_round."""
         stop_rounds = [version.first_round - 1 for version in self.versions[1:]] + [latest_round + 1]
-        return any(
-            version.first_round - 1 <= latest_round
-            and self._is_displaced(round_number, keep_rounds, min(stop_round, latest_round + 1))
-            and not (version.settings.keep_every and round_number % version.settings.keep_every == 0)
-            and round_number not in version.pins.values()
-            for version, stop_round in zip(self.versions, stop_rounds, strict=True)
-            if (keep_rounds := version.settings.keep_rounds)
-        )
+        for version, stop_round in zip(self.versions, stop_rounds, strict=True):
+            keep_rounds, keep_every = version.settings.keep_rounds, version.settings.keep_every
+            if not keep_rounds or version.first_round - 1 > latest_round:
+                continue
+            stop_round = min(stop_round, latest_round + 1)
+            if keep_every and round_number % keep_every == 0:
+                if round_number < stop_round - keep_rounds:
+                    return False
+            elif (
+                self._is_displaced(round_number, keep_rounds, stop_round)
+                and round_number not in version.pins.values()
+            ):
+                return True
+        return False
 
     def _is_displaced(self, round_number: int, keep_rounds: int, stop_round: int) -> bool:
         """Return whether keep_rounds later rounds precede stop_round. Only trained rounds displace a trained one."""

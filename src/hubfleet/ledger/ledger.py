@@ -209,12 +209,19 @@ class Ledger:
         """Return whether a prune or the retention settings have released the model of round_number, for good."""
         if round_number < self.roster.pruned_round_count:
             return True
-        is_expired = any(
-            expiry.includes(round_number)
-            and (round_number < first_round or round_number in self.unchanged_rounds)
-            for expiry, first_round in zip(self.expiries, self.first_kept_rounds, strict=True)
-        )
-        return is_expired and round_number not in self.roster.pins.values()
+        # The multiples that an expiry has kept stay, unless store version 7 or earlier has replaced that expiry.
+        legacy_count = len(self.roster.expiries) - len(self.unchanged_rounds.first_kept_rounds)
+        for index, (expiry, first_round) in enumerate(
+            zip(self.expiries, self.first_kept_rounds, strict=True)
+        ):
+            if expiry.includes(round_number) and (
+                round_number < first_round or round_number in self.unchanged_rounds
+            ):
+                return round_number not in self.roster.pins.values()
+            is_multiple = expiry.keep_every and round_number % expiry.keep_every == 0
+            if is_multiple and round_number < expiry.stop_round and index >= legacy_count:
+                break
+        return False
 
     def find_config(self, base_round: int, site: str) -> Config:
         """Return the values of site as they were after base_round."""

@@ -56,13 +56,14 @@ def test_rounds_of_an_earlier_release_keep_their_expiries_and_weights():
 def test_retention_and_window_follow_their_definitions(seed):
     rng, first = random.Random(seed), create_ledger(create_roster(3, keep_rounds=2, max_staleness=2))
     ledgers, trained, counted, expired, oldest_base_round = [first], [], [], set(), 0
+    multiples = set()
     for number in range(1, 60):
         ledger, kind = ledgers[-1], rng.choice(["trained", "trained", "empty", "pin", "settings", "prune"])
         if kind == "settings":
             keep_rounds = rng.choice([msgspec.UNSET, 1, 2, 5])
             values = {
                 "keep_rounds": keep_rounds,
-                "keep_every": rng.choice([0, 4]),
+                "keep_every": rng.choice([0, 3, 4]),
                 "max_staleness": rng.randrange(4),
             }
             ledger = commit_change(ledger, settings=msgspec.structs.replace(ledger.roster.settings, **values))
@@ -79,7 +80,7 @@ def test_retention_and_window_follow_their_definitions(seed):
         ledgers.append(ledger)
         settings = ledger.roster.settings
         if count := settings.keep_rounds:
-            multiples = range(0, number, settings.keep_every) if settings.keep_every else ()
+            multiples.update(range(0, number + 1 - count, settings.keep_every) if settings.keep_every else ())
             kept = {*trained[-count:], *multiples, *ledger.roster.pins.values()}
             expired.update(set(range(number + 1 - count)) - kept)
         oldest_base_round = max(
@@ -113,3 +114,17 @@ def test_snapshot_or_record_with_other_unchanged_rounds_is_refused():
         first.skip_to(snapshot, ledger.changes)
     with pytest.raises(ValueError, match="other unchanged rounds"):
         commit_legacy_round(ledger)
+
+
+@pytest.mark.parametrize("keep_every", [3, 0])
+def test_new_keep_every_applies_only_to_later_rounds(keep_every):
+    ledger = create_ledger(create_roster(3, keep_rounds=2, keep_every=4))
+    for _ in range(13):
+        ledger = commit_trained_round(ledger)
+    settings = msgspec.structs.replace(ledger.roster.settings, keep_every=keep_every)
+
+    ledger = commit_change(ledger, settings=settings)
+    for _ in range(6):
+        ledger = commit_trained_round(ledger)
+
+    assert list_kept_rounds(ledger) == [0, 4, 8, *([12, 15, 18] if keep_every else []), 19, 20]
