@@ -13,6 +13,8 @@ from promise_check.scenarios import hold_and_heal
 from promise_check.settings import compute_quorum_size
 
 SWITCH_MESSAGE = b'"message": "switching to release '
+DECISION_ROSTER_VERSION = 4
+"""It follows both changes of the first upgrade, and that of the round period."""
 HELD_ROUND_PERIOD = 20  # Seconds, in which the coordinator does not change.
 
 
@@ -60,10 +62,14 @@ async def commit_on_one_peer(fleet: Fleet, version: str) -> None:
 
     Without it they are no quorum, so only its proof can bring them into the new release.
     """
+
+    def has_roster(peer: str, roster_version: int) -> bool:
+        return bool(fleet.read_log_entries(peer, event="roster", roster_version=roster_version))
+
     command = stage_everywhere(fleet, version, 2)
     await fleet.run_command("members", "update", f"--round-period={HELD_ROUND_PERIOD}")
     via, *others = fleet.random.sample(sorted(fleet.intact), len(fleet.intact))
-    # A full stderr holds the command at its warning of the absent site, after its check of the staged releases.
+    # A full stderr holds the command at its warning of the absent site, between the decision and the order.
     read_end, write_end = os.pipe()
     os.write(write_end, bytes(pipe_size := fcntl.fcntl(write_end, fcntl.F_GETPIPE_SZ)))
     process = await asyncio.create_subprocess_exec(
@@ -76,6 +82,8 @@ async def commit_on_one_peer(fleet: Fleet, version: str) -> None:
     )
     is_held = await wait_until(lambda: "pipe_write" in Path(f"/proc/{process.pid}/wchan").read_text(), 120)
     require_condition(is_held, "the command printed no warning")
+    is_decided = await wait_until(lambda: has_roster(via, DECISION_ROSTER_VERSION), 60)
+    require_condition(is_decided, "the decision has not committed")
     await faults.kill_peers(fleet, others[compute_quorum_size(len(fleet.members)) - 1 :])
     round_number = fleet.clients.latest_round + 1
     await wait_until(lambda: fleet.clients.latest_round >= round_number, 60)
@@ -93,9 +101,7 @@ async def commit_on_one_peer(fleet: Fleet, version: str) -> None:
         await faults.kill_peers(fleet, voters)
     process.kill()
     await wait_until(lambda: fleet.clients.statuses[coordinator].get("release") == version, 60)
-    informed = [
-        peer for peer in fleet.members if fleet.read_log_entries(peer, event="roster", roster_version=3)
-    ]
+    informed = [peer for peer in fleet.members if has_roster(peer, DECISION_ROSTER_VERSION + 1)]
     require_condition(informed == [coordinator], f"{informed} have learnt of the commit, not {coordinator}")
     fleet.start_peers(voters)
     fleet.command = command

@@ -6,7 +6,7 @@ from contextlib import suppress
 
 from hubfleet.errors import HubfleetError
 from hubfleet.ledger.change import sign_change
-from hubfleet.upgrade.proof import Release, decode_release, sign_order
+from hubfleet.upgrade.proof import Release, decode_release, is_order, sign_order
 from simulator import store
 from simulator.faults.changes import disturb_change
 from simulator.faults.context import FaultContext, Steps
@@ -25,6 +25,8 @@ class Upgrades:
     def __init__(self, fleet: Fleet, operator: Operator | None) -> None:
         """operator is None in a run with several histories."""
         self.committed = {FIRST_RELEASE}
+        self.decided = {FIRST_RELEASE}
+        """The releases with a committed decision or order."""
         self.on_commit: Callable[[Host], object] = lambda host: None
         """Called with the first host that learns of each upgrade, before any frame about it arrives."""
         self._fleet = fleet
@@ -39,14 +41,15 @@ class Upgrades:
         )
 
     def _on_start(self, host: Host) -> None:
-        if (release := host.installation.running) not in self.committed & host.installation.installed:
+        if (release := host.installation.running) not in self.decided & host.installation.installed:
             self._fleet.scheduler.report_violation("upgrade", f"{host} starts release {release} early")
         host.peer.components.context.roster_changed.subscribe(lambda: self._record_commits(host))
 
     def _record_commits(self, host: Host) -> None:
         for entry in host.ledger.changes:
             order = entry.signed.decode().upgrade
-            if any(decode_release(order)) and decode_release(order) not in self.committed:
+            self.decided.add(decode_release(order))
+            if is_order(order) and any(decode_release(order)) and decode_release(order) not in self.committed:
                 self.committed.add(decode_release(order))
                 for other in self._fleet.all_hosts:
                     other.installation.required = max(self.committed)

@@ -6,7 +6,7 @@ from unittest.mock import Mock
 import pytest
 
 from hubfleet.ledger.roster import Settings
-from hubfleet.upgrade.proof import Proof, Release, encode_greeting, sign_order
+from hubfleet.upgrade.proof import Proof, Release, encode_decision, encode_greeting, sign_order
 from hubfleet.upgrade.switch import PROOF_PATH, UpgradeSwitch
 from simulator import Simulation
 from simulator.config import create_sites
@@ -127,6 +127,29 @@ def test_removed_box_is_no_witness_of_a_signed_order():
             )
         simulation.run_for(30)
         assert list_releases(members) == {FIRST_RELEASE}
+
+
+def send_proof(simulation, thief, host, order):
+    greeting = encode_greeting(RELEASE, Proof.sign(order, 2, thief.keyring))
+    host.loop.call_now(lambda: simulation.network.interfaces[host.id].on_greeting(thief.id, greeting))
+
+
+def test_decision_switches_nobody_and_the_fleet_follows_a_box_that_a_removed_one_has_switched():
+    with Simulation(CONFIG) as simulation:
+        stage_release(simulation)
+        *members, lagging, thief = simulation.hosts
+        cut_id = simulation.partition([lagging], [*members, thief])
+        commit_change(simulation, removed=[thief])
+        commit_change(simulation, upgrade=encode_decision(RELEASE))
+        send_proof(simulation, thief, lagging, encode_decision(RELEASE))
+        simulation.run_for(30)
+        assert list_releases([*members, lagging]) == {FIRST_RELEASE}
+
+        send_proof(simulation, thief, lagging, sign_order(RELEASE, 0, sign_as_admin))
+        wait_for_switch(simulation, [lagging])
+        simulation.heal_partition(cut_id)
+        wait_for_switch(simulation, members)
+        simulation.wait_for_round(simulation.history.latest_round + 2, [*members, lagging])
 
 
 def test_box_follows_after_every_peer_that_it_knows_of_has_renewed_its_key():

@@ -12,6 +12,7 @@ CONFIGURATIONS: dict[str, Defines] = {
     "two_upgrades": {"LAST_RELEASE": 2},
     "deleted_release": {"LAST_RELEASE": 2, "HAS_DAMAGE": 1, "HAS_DELETION": 1},
     "thief": {"HAS_THIEF": 1},
+    "decision": {"HAS_THIEF": 1, "HAS_DECISION": 1, "HAS_RECOVERY": 1},
 }
 
 
@@ -37,6 +38,9 @@ def test_properties_hold_in_every_state(configuration: str, tmp_path: Path) -> N
         ("START_RUNS_NEWEST_RELEASE", "two_upgrades", "NO_EARLY_START"),
         ("SEARCH_IGNORES_MARKERS", "deleted_release", "NO_EARLY_START"),
         ("SENDER_IS_WITNESS", "thief", "NO_EARLY_START"),
+        ("ORDER_BEFORE_DECISION", "decision", "NO_EARLY_START"),
+        ("DECISION_MAKES_NO_WITNESS", "decision", "QUORUM_CONVERGES"),
+        ("NEWER_STORE_EXITS", "deleted_release", "QUORUM_CONVERGES"),
         ("SWITCH_WITHOUT_CHECK", "one_upgrade", "RELEASE_IS_STAGED"),
         ("NO_SEARCH_FOR_NEWER_STORE", "one_upgrade", "STORE_OPENS"),
         ("VERSION_CHECK_FIRST", "one_upgrade", "QUORUM_CONVERGES"),

@@ -8,10 +8,10 @@ import typer
 from hubfleet.cli.changes import ChangeCommand
 from hubfleet.cli.common import escape_text, print_json, print_warning
 from hubfleet.cli.option_groups import expand_option_groups
-from hubfleet.errors import ConfigurationError, UnavailableError
+from hubfleet.errors import ConfigurationError, HubfleetError, UnavailableError
 from hubfleet.ledger.errors import ChangeRefusedError
 from hubfleet.runtime.text import format_list
-from hubfleet.upgrade.proof import Release, decode_release, sign_order
+from hubfleet.upgrade.proof import Release, decode_release, encode_decision, is_order, sign_order
 from hubfleet.upgrade.survey import UNFINISHED_ERROR
 
 SURVEY_SECONDS = 40.0
@@ -24,27 +24,45 @@ def upgrade_fleet(command: ChangeCommand, version: Annotated[str, typer.Argument
         raise ConfigurationError(
             f"VERSION must be MAJOR.MINOR.PATCH above 0.0.0, such as 0.5.0, not {version!r}"
         )
-    ledger, round_number, unready = command.ledger, None, list[str]()
-    current = max(map(decode_release, [b"", *(entry.signed.decode().upgrade for entry in ledger.changes)]))
+    round_number, unready = None, list[str]()
+    steps = [b"", *(entry.signed.decode().upgrade for entry in command.ledger.changes)]
+    current = max(map(decode_release, steps))
     if release < current:
         raise ChangeRefusedError(f"the fleet was upgraded to {current}, and cannot return to {release}")
-    if release > current:
-        unready = _check_staging(command, version)
-        order = sign_order(release, ledger.epoch.generation, command.admin.sign)
+    if release not in map(decode_release, filter(is_order, steps)):
+        unready, details = _check_staging(command, version)
+        if release > current:
+            command.commit_change(upgrade=encode_decision(release))
+        if unready:
+            print_warning(f"these members switch once they run and have staged release {version}: {details}")
         try:
-            round_number = command.commit_change(upgrade=order)
-        except UnavailableError:
-            # The peer may have switched before it answered, and to formats that this command does not have.
-            if command.client.get_status().release != version:
-                raise
+            round_number = _commit_order(command, release)
+        except HubfleetError as error:
+            raise UnavailableError(
+                f"the fleet has decided on release {release}, but its boxes may not have switched: {error}; "
+                "repeat the command"
+            ) from error
     if command.as_json:
         print_json({"round": round_number, "release": version, "unready": unready})
     else:
         print(f"{f'Round {round_number}' if round_number else 'The fleet'} has committed release {release}.")
 
 
-def _check_staging(command: ChangeCommand, version: str) -> list[str]:
-    """Return the members that cannot vote in release version. Raises ChangeRefusedError if they are too many."""
+def _commit_order(command: ChangeCommand, release: Release) -> int | None:
+    """Return the round of the order, or None if the peer has switched before it answered."""
+    ledger = command.ledger = command.client.get_ledger()
+    if all(entry.signed.decode().upgrade != encode_decision(release) for entry in ledger.changes):
+        raise ChangeRefusedError("a recovery has abandoned that decision")
+    try:
+        return command.commit_change(upgrade=sign_order(release, ledger.epoch.generation, command.admin.sign))
+    except UnavailableError:  # The peer may now have formats that this command does not have.
+        if command.client.get_status().release != str(release):
+            raise
+        return None
+
+
+def _check_staging(command: ChangeCommand, version: str) -> tuple[list[str], str]:
+    """Return the members that cannot vote in release version, and why. Raises ChangeRefusedError for too many."""
     roster, reports = command.ledger.roster, command.client.get_releases(SURVEY_SECONDS)
     causes: dict[str, list[str]] = {}
     for name in roster.by_name:
@@ -72,6 +90,4 @@ def _check_staging(command: ChangeCommand, version: str) -> list[str]:
             f"{count} of the {len(dialable)} members that outbound-only sites can dial are ready for release "
             f"{version}, and an upgrade needs most of them; not ready: {details}"
         )
-    if unready:
-        print_warning(f"these members switch once they run and have staged release {version}: {details}")
-    return unready
+    return unready, details

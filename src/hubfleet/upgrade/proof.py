@@ -39,7 +39,7 @@ class Release(NamedTuple):
 
 
 class Proof(NamedTuple):
-    """A witness, any peer, states that its own ledger has the admin's order in round."""
+    """A witness, any peer, states that its own ledger has the admin's order, or its decision, in round."""
 
     data: bytes
 
@@ -51,6 +51,10 @@ class Proof(NamedTuple):
     @property
     def release(self) -> Release:
         return decode_release(self.data)
+
+    @property
+    def order(self) -> bytes:
+        return self.data[:_ORDER_SIZE]
 
     @property
     def recovery_generation(self) -> int:
@@ -70,14 +74,26 @@ class Proof(NamedTuple):
         return keyring.find_signer(WITNESS_PURPOSE, data[:_COMMIT_SIZE], signature)
 
 
+def encode_decision(release: Release) -> bytes:
+    """Return the value for Change.upgrade that precedes the order. It switches no peer, and no proof can hold it."""
+    return _RELEASE.pack(*release)
+
+
+def is_order(data: bytes) -> bool:
+    return len(data) == _ORDER_SIZE
+
+
 def sign_order(release: Release, recovery_generation: int, sign: Callable[[str, bytes], bytes]) -> bytes:
-    """Return the value for Change.upgrade."""
+    """Return the value for Change.upgrade. Call it only once the decision has committed.
+
+    Any certificate of the fleet can witness an order, and a peer cannot know of every removal.
+    """
     fields = _ORDER_FIELDS.pack(*release, recovery_generation)
     return fields + sign(ORDER_PURPOSE, fields)
 
 
 def decode_release(data: bytes) -> Release:
-    """Return the release of a greeting, an order or a proof, or 0.0.0 if data is empty."""
+    """Return the release of a greeting, a decision, an order or a proof, or 0.0.0 if data is empty."""
     return Release(*_RELEASE.unpack_from(data.ljust(_RELEASE.size, b"\0")))
 
 

@@ -20,7 +20,7 @@ from hubfleet.runtime.tasks import Signal, TaskOwner, get_time, run_concurrently
 from hubfleet.storage.durable import NewerStoreError, replace_file
 from hubfleet.transport.admission import Access
 from hubfleet.transport.network import Network
-from hubfleet.upgrade.proof import Proof, Release, decode_greeting, decode_release, encode_greeting
+from hubfleet.upgrade.proof import Proof, Release, decode_greeting, decode_release, encode_greeting, is_order
 
 logger = logging.getLogger(__name__)
 
@@ -68,6 +68,7 @@ class UpgradeSwitch:
         self._started_release = installation.running
         self._checked_version = 0
         """The ledger's changes below this roster version have been searched for an order."""
+        self._decision_rounds: dict[Release, int] = {}
         self._outdated: dict[int, tuple[Release, float]] = {}
         self._dial_limiter = RateLimiter(OUTDATED_DIALS_PER_SECOND, burst_size=8)
         self._changed = Signal(context.roster_changed)
@@ -179,7 +180,10 @@ class UpgradeSwitch:
         if proof.release > self.proof.release and (witness := proof.find_witness(context.keyring)):
             # A lock-out says nothing about the branch of another recovery.
             is_same_epoch = proof.recovery_generation == context.ledger.epoch.generation
-            if not (is_same_epoch and context.get_access(*witness) is Access.DENIED):
+            if round_number := self._decision_rounds.get(proof.release):
+                # The others may reject its witness, and could then not follow a peer that has accepted it.
+                self._set_proof(Proof.sign(proof.order, round_number, context.keyring))
+            elif not (is_same_epoch and context.get_access(*witness) is Access.DENIED):
                 self._set_proof(proof)
 
     async def _follow_upgrades(self) -> None:
@@ -199,8 +203,11 @@ class UpgradeSwitch:
         """A peer whose ledger has the order is its own witness, so that no proof depends on a removed one."""
         context, ledger = self._context, self._context.ledger
         entries, self._checked_version = ledger.changes[self._checked_version :], ledger.roster.version
-        orders = [(order, entry.round) for entry in entries if (order := entry.signed.decode().upgrade)]
-        if orders:
+        steps = [(step, entry.round) for entry in entries if (step := entry.signed.decode().upgrade)]
+        self._decision_rounds |= {
+            decode_release(step): number for step, number in steps if not is_order(step)
+        }
+        if orders := [(step, number) for step, number in steps if is_order(step)]:
             order, round_number = max(orders, key=lambda item: decode_release(item[0]))
             await self._peer.components.state.save()  # A recovery takes effect only once it is durable.
             is_latest = any(release := decode_release(order)) and release >= self.proof.release
