@@ -5,8 +5,11 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 
 ## Rounds, hubs and voting
 
+- [`model set --file` through a slow box stopped all commits](model-set-stopped-all-commits.md)
 - [A coordinator without space for vectors stayed a hub](full-coordinator-stayed-a-hub.md)
+- [A dropped `model set` could commit its model under another round's updates](dropped-replacement-committed-under-other-updates.md)
 - [A late failover closed the round before the resend](late-failover-closed-too-soon.md)
+- [A model above the boxes' memory stopped the fleet for good](model-above-the-memory-stopped-the-fleet.md)
 - [A peer with a slow uplink replaced a lost hub](slow-peer-as-replacement.md)
 - [A relay noticed its slow uplink only after it had become a hub](late-uplink-check.md)
 - [A refused vector withdrew its peer's vote](refused-vector-withdrew-vote.md)
@@ -34,14 +37,17 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Repeated outages kept a stalled relay](repeated-outages-kept-a-stalled-relay.md)
 - [Replacing a coordinator](failover.md)
 - [Senders reported healthy hubs as slow](false-slow-hubs.md)
+- [The restart for a new layout overstated the memory, and leaked a model](layout-restart-leaked-a-model.md)
 - [The round as one state machine](round-state-machine.md)
 - [Timed training, and rounds that do not wait for the last few](timed-training.md)
 - [Why a withheld promise needs no change of the model](withheld-promise.md)
 
 ## Updates and their copies
 
+- [`is_lost` came 11 minutes late](lost-update-reported-late.md)
 - [A committed update was `deferred` after a crash of the fleet](committed-then-deferred.md)
 - [A cut-off pair never replaced the owner's damaged copy](owner-copy-not-replaced.md)
+- [A cut-off site answered 503 although its neighbour was linked](returned-neighbour-was-skipped.md)
 - [A destroyed site loses its acknowledged updates](destroyed-site.md)
 - [A failover forgot, repeated or overextended the wait for an expiring update](expiry-wait-across-failovers.md)
 - [A healthy peer answered 503 while its second copy progressed](acknowledgement-timed-out-while-copying.md)
@@ -56,6 +62,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A peer that returns without its update delays the round](lost-own-update-delays-a-round.md)
 - [A restart forgot a recent expiry](expiry-after-restart.md)
 - [A retry got 202 after the second copy was gone](retry-without-a-second-copy.md)
+- [A wiped owner refused the repeated request of a deferred update](wiped-owner-refused-a-repetition.md)
 - [An acknowledged update expired in its last round](last-round-acknowledgement.md)
 - [An intact update was not included if its file could not be rewritten](failed-rewrite-of-an-update.md)
 - [An oversized update expired behind the upload of its mixed batch](mixed-batch-in-its-last-round.md)
@@ -79,6 +86,8 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [The copy of another peer's update could stay on disk without an entry](untracked-update-files.md)
 - [The second copy in another site](remote-acknowledgement.md)
 - [Update ledger](update-ledger.md)
+- [Updates that `model set` rejected were in no listing, log or counter](replaced-updates-were-not-reported.md)
+- [With `remote`, a lost copy was replaced too late](remote-copy-replaced-late.md)
 
 ## Catch-up and dissemination
 
@@ -112,7 +121,9 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A full queue was taken for a wrong MTU](false-black-holes.md)
 - [A large sample count below the limit cost its site a second upload](needless-second-upload.md)
 - [A linked peer that could not dial got no model](linked-peer-cannot-dial.md)
+- [A nearly finished copy was abandoned for a backup that only looked fast](resumed-backup-looked-fast.md)
 - [A short outage multiplied a slow site's uploads](outage-multiplied-uploads.md)
+- [A short pause of a relay made a slow site upload up to three vectors](paused-relay-tripled-an-upload.md)
 - [A slow site sent an update twice, or left its uplink idle](one-batch-on-a-slow-uplink.md)
 - [An upload that kept progressing timed out and restarted](upload-timed-out-while-progressing.md)
 - [An uploaded batch missed round after round](uploaded-batch-missed-rounds.md)
@@ -131,22 +142,30 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 
 ## Archive and retention
 
+- [`export` replaced the last copy of an expired round](export-replaced-an-expired-round.md)
+- [`restore-round 1-N` stopped at the first expired round](restore-range-stopped-at-an-expired-round.md)
 - [A committed update was listed as rejected](pruned-update-outcome.md)
 - [A damaged file hides the restored copy of its round](restored-round-behind-a-damaged-file.md)
 - [A full archive kept the fences that a roster change needed to end](fences-on-a-full-archive.md)
 - [A full disk refused the third copy of a round](full-disk-refused-third-copy.md)
+- [A new `--keep-every` deleted the rounds that the old one had kept](new-keep-every-deleted-history.md)
 - [A pending prune deleted a model after `ENOSPC` from an fsync](pending-prune-after-a-failed-fsync.md)
+- [A removal lost a round whose loss had been accepted long before](accepted-loss-outlived-the-repair.md)
 - [A restart while the archive was full made the stall permanent](restart-keeps-the-archive-full.md)
+- [A round that a bare quorum had stored did not survive a minority](round-of-a-bare-quorum.md)
 - [A round that was copied into a running peer was confirmed before it was durable](round-restored-into-a-running-peer.md)
 - [An old round is lost with its 5 holders](all-holders-destroyed.md)
 - [Erasure-code symbols of every round](erasure-code.md)
 - [Full disks](archive-space.md)
 - [Low disks moved every copy of a round into one site](low-disks-left-one-site.md)
+- [Periodic scans of the whole history blocked the event loop](scans-of-the-whole-history.md)
 - [Pruning, placement under roster changes, and low disks](retention.md)
 - [Repair, verification and load of the archive](archive-repair.md)
 - [Some rounds had all 5 copies in one site](round-in-one-site.md)
 - [`status` asked for a prune, and the fleet went on by itself](full-archive-before-the-cleanup.md)
 - [The archive repairs of a site delayed its next round](repairs-delay-a-round.md)
+- [The rounds of pins, config changes and pauses counted as training](unchanged-rounds.md)
+- [With `--keep-rounds`, a destroyed minority took old records with it](retention-lost-records.md)
 
 ## Disks
 
@@ -160,6 +179,8 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A transient read error removed intact rounds for good](transient-read-errors.md)
 - [A verification read the page cache](verification-read-page-cache.md)
 - [A voted model that stayed unreadable stalled a bare quorum](unreadable-voted-model.md)
+- [In `compact`, a damaged archive copy of an older round fenced the peer](damaged-checkpoint-fenced.md)
+- [In `compact`, a peer filled its voting space with its own deltas](chain-filled-the-voting-space.md)
 - [The origin of a quorum read that cannot catch up](quorum-read-origin-that-lags.md)
 - [Disk: durable writes with many peers on one file system](disk.md)
 - [One hung read blocked the deletion of rounds](hung-read-blocked-cleanup.md)
@@ -176,9 +197,11 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 ## Arithmetic and update limits
 
 - [A catch-up downloaded a delta of up to 8 models](catch-up-with-narrow-dtypes.md)
+- [A delta of -0.0 stopped training](negative-zero-stopped-training.md)
 - [A fixed bound on updates](max-update-norm.md)
 - [A large count hides an oversized update](large-count-hides-oversized-update.md)
 - [A large minority that grows slowly (open)](slowly-growing-minority.md)
+- [A scale of ones was taken for a statistic](scale-taken-for-a-statistic.md)
 - [A tied tensor diverged if its names had different kinds](tied-tensor-with-two-names.md)
 - [A transposed copy of a tied tensor is rounded differently](transposed-tied-tensors.md)
 - [Checked sums, and peers that compute or read wrongly](checked-sums.md)
@@ -193,12 +216,17 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Statistics and tied tensors are declared](declared-kinds.md)
 - [Statistics that start at zero](nameless-zero-statistics.md)
 - [Tensors that are tied through their storage failed every trainer](tensors-tied-by-storage.md)
+- [The errors of `compact` exceeded three promises](compact-error-above-half.md)
+- [The manual misstated two rules of the arithmetic](two-rules-missing-from-the-manual.md)
 - [The mean of equal integer deltas](inexact-integer-mean.md)
+- [The momentum was dropped, or never ended](momentum-was-dropped.md)
+- [Tied tensors diverged after a switch to `compact`](ties-diverged-in-compact.md)
 - [Tied tensors that start constant](constant-tied-tensors.md)
 - [Weights that one machine computed alone](unchecked-weights.md)
 
 ## Recovery and forks
 
+- [`recover` failed once the log of changes exceeded 8 MiB](recovery-with-a-large-change-log.md)
 - [A damaged latest model made a recovery drop intact rounds](recovery-with-a-damaged-model.md)
 - [A delta for a round that the operator had abandoned was accepted](delta-for-a-manually-abandoned-round.md)
 - [A halted box reported a fork that a recovery had ended](halted-box-reports-a-settled-fork.md)
@@ -210,6 +238,8 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A recovery deleted the last copy of a round](recovery-deleted-the-last-copy.md)
 - [A recovery expired an update in its last round](recovery-expires-an-update.md)
 - [A recovery locked out peers that were connected through others](recovery-locked-out-running-peers.md)
+- [A recovery made a revoked signing key valid again](recovery-restored-a-revoked-key.md)
+- [A recovery that kept a voted `model set` reported a failure](recovery-with-a-new-format-reported-a-failure.md)
 - [A recovery went back behind a survivor's stored rounds](recovery-behind-stored-rounds.md)
 - [A recovery's round was reported before it had 3 copies](recovery-round-without-three-copies.md)
 - [A reused peer id hid the other branch](reused-id-hid-the-other-branch.md)
@@ -299,6 +329,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A repeated renewal skipped the member that had been off](repeated-renewal-skipped-a-member.md)
 - [A restart during the vote on a removal lost the handed-over rounds](pins-lost-in-a-restart.md)
 - [A second retired directory with the same name and id failed the command](retired-directory-collision.md)
+- [A signing key in use blocked its own revocation](key-blocked-its-revocation.md)
 - [Accepted settings crashed or stopped the fleet](settings-that-stop-the-fleet.md)
 - [After a refused removal, new rounds stayed in one site](refused-removal-stopped-archiving.md)
 - [After a restart, a leaving peer confirmed a hand-over copy to its owner](hand-over-copy-after-a-restart.md)
@@ -306,11 +337,14 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [`cluster up` resumed the members of round 0](launcher-resumed-old-roster.md)
 - [Credentials: revocation, renewal and the authorship of updates](credentials.md)
 - [`members replace --output-directory` reset `api_address`](replacement-reset-addresses.md)
+- [Each config change stored the config of all sites](config-patches.md)
 - [No renewal was possible after `init` under a clock that was ahead](renewal-after-a-wrong-clock.md)
 - [`recover` and `start` took running members for lost](commands-through-a-locked-out-peer.md)
+- [Only the command enforced the limits of a change](limits-only-in-the-command.md)
 - [Removed boxes acknowledged updates after they were locked out](lock-out-lapses.md)
 - [Removing a box that does not answer](removal-checks.md)
 - [Removing stopped holders one at a time lost a pruned migrated record](stepwise-removal-lost-a-record.md)
+- [The pin of a removed site blocked a prune, and bad input gave tracebacks](pin-of-a-removed-site.md)
 - [The removal of a box with a hung disk never finished](removal-of-a-hung-disk.md)
 - [The removal of a site waited for an owner that was not drained](removal-waited-for-a-hung-owner.md)
 - [The removal of a slow site never committed while the archive was full](site-removal-with-a-full-archive.md)
@@ -320,21 +354,34 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 
 ## Upgrades and migrations
 
+- [A box never started after the release of its store was deleted](deleted-release-of-an-absent-box.md)
 - [A command and a peer of different releases](command-formats.md)
 - [A fleet that a newer command had changed could never be upgraded](legacy-changes.md)
 - [A peer from a pruned round of release 0.2.4 catches up](unproven-rounds-set-aside.md)
+- [A peer never started if only its running release had the trainer](trainer-only-in-the-running-release.md)
 - [A removal of stopped peers lost a pruned migrated record without naming it](migrated-records-of-absent-peers.md)
+- [A removed member could start a release whose upgrade never committed](order-of-an-uncommitted-upgrade.md)
 - [A round of an older release without a record counted as equal](pruned-migrated-rounds.md)
+- [A SIGTERM just before an upgrade's exec was discarded](stop-signal-between-event-loops.md)
 - [An intact store was overwritten at the upgrade](failed-migration.md)
+- [An upgrade accepted a release whose trainer cannot start](staged-release-with-failing-trainer.md)
 - [Commands called a peer of 0.2.4 "not a hubfleet API"](older-peer-called-no-api.md)
 - [The command of 0.2.4 drops a fleet's list of statistics (open)](statistics-dropped-by-an-old-command.md)
 - [Upgrading a fleet without a stop](fleet-upgrades.md)
 
 ## Trainers and adapters
 
+- [`config set` replaced a Flower schedule, and weights were rounded](flower-config-and-weights.md)
+- [`evaluate` left three kinds of changes in the module](evaluate-left-changes-behind.md)
 - [A faulty metric in small batches](faulty-metric-in-small-batches.md)
+- [A Flower app without its pyproject.toml swapped layers](flower-without-project.md)
+- [A Flower serverapp's seed reached every client](flower-server-seed.md)
+- [A Flower strategy's config never reached the client](flower-strategy-config-omitted.md)
 - [A metric name of 65 characters refused every update](long-metric-names.md)
 - [A NaN loss stopped a Flower client from training](flower-nan-loss.md)
+- [A parameter was declared as a statistic](parameter-declared-as-a-statistic.md)
+- [A restart subtracted a LoRA adapter from the frozen backbone](mode-change-altered-a-backbone.md)
+- [A wrapped Flower strategy lost round 0 and its config](flower-wrapped-strategy.md)
 - [Flower apps](flower-apps.md)
 - [A NaN metric ended the documented loop](nan-metric-ended-the-loop.md)
 - [A peer in an unusual environment](process-environment.md)
@@ -346,22 +393,28 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Means of more than 64 metric names](metric-names-per-round.md)
 - [`memory_limit_mb` counted a mapped file on a tmpfs](memory-limit-counted-tmpfs-files.md)
 - [Module versions in a state_dict](torch-module-versions.md)
+- [One box with a bfloat16 module changed the fleet's frozen float32 tensors](narrow-module-rounded-the-model.md)
+- [One error cleared a Flower client's state, and group_id was empty](flower-error-reply.md)
 - [Ordinary input that was refused](ordinary-trainer-input.md)
 - [Restarts after a NaN, and while idle](trainer-restarts.md)
 - [The limit of a metric followed each site's median](metric-limit-per-site.md)
 - [The metrics of a capped update lost their weight](metric-weight-of-a-capped-update.md)
 - [The process that creates round 0](initial-model-process.md)
+- [The trainer kept its old site after `members update --site`](trainer-kept-its-old-site.md)
 - [Trainer isolation](trainer-isolation.md)
 - [Unsupported Flower clients](unsupported-flower-clients.md)
+- [Valid Flower apps never contributed](flower-server-app-stops-training.md)
 - [What `evaluate` may do in the adapters](evaluate-in-the-adapters.md)
 
 ## HTTP API and client
 
 - [A slow model download was aborted on every retry](slow-api-download.md)
+- [A starting peer refused a valid update with 422](valid-update-refused-during-a-start.md)
 - [Client timeouts and truncated headers](client-timeouts.md)
 - [`Client` repeated an upload that the peer had refused](early-error-retried-for-ever.md)
 - [Connections with unread responses escaped the connection limit](unread-api-responses.md)
 - [Fairness of the API, and the memory limit](api-fairness.md)
+- [Repeating a committed update's request gave 422 after a new layout](retry-after-a-new-layout.md)
 - [The documented loop under faults](client-loop-under-faults.md)
 - [Two slow clients abort each other in the last transfer slot](slow-clients-in-the-last-slot.md)
 - [Two slow clients aborted each other's transfers without end](slow-clients-of-one-slot.md)
@@ -440,6 +493,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Baseline](baseline.md)
 - [Contradictions between the documents](document-contradictions.md)
 - [Independent promise check](promise-check.md)
+- [The calibration of a link failed under load](link-measurement-under-load.md)
 - [The promise check of the controls and the compact precision](check-of-the-controls.md)
 - [The promise check of release 0.4.0](check-of-release-0-4.md)
 - [Independent test of declared kinds and the bound on updates](independent-test-of-declared-kinds.md)
