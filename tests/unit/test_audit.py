@@ -19,6 +19,7 @@ from hubfleet.views import IncludedUpdate, RejectedUpdate, RoundView
 
 MEMBERS = ["a", "b", "c", "d", "e", "f"]
 MAX_STALENESS = 3
+OTHER_HASH = "f" * 32
 
 
 def check_ledger(rounds, members):
@@ -32,8 +33,8 @@ def create_rounds() -> list[RoundView]:
     return [
         RoundView(
             round=number,
-            record_hash=f"record{number}",
-            parent_hash=f"record{number - 1}",
+            record_hash=f"{number:032x}",
+            parent_hash=f"{number - 1:032x}",
             model_hash=hashlib.sha256(bytes([number])).hexdigest(),
             hubs=[],
             voters=MEMBERS[:4] if number else [],
@@ -86,9 +87,16 @@ class FakeClient(AdminClient):
         self.models: list[bytes | HubfleetError] = [bytes([view.round]) for view in self.rounds]
         self.holders = self.record_holders = MEMBERS[:3]
         self.is_reachable = True
+        self.state = "active"
+        self.missing_rounds: list[int] = []
         members = tuple(Member(index, name, "site", "unused:1") for index, name in enumerate(MEMBERS))
         self.ledger = SimpleNamespace(
-            roster=Roster(members, Settings(max_staleness=MAX_STALENESS)), changes=[], recoveries={}
+            roster=Roster(members, Settings(max_staleness=MAX_STALENESS)),
+            changes=[],
+            recoveries={},
+            find_record_hash=lambda number: (
+                bytes.fromhex(self.rounds[number].record_hash) if number < len(self.rounds) else None
+            ),
         )
 
     def commit_change(self, round_number: int, **fields: object) -> None:
@@ -106,7 +114,7 @@ class FakeClient(AdminClient):
         return SimpleNamespace(
             peer=self.name,
             membership="member",
-            state="active",
+            state=self.state,
             denial_reason=None,
             fork=None,
             round=view.round,
@@ -114,6 +122,8 @@ class FakeClient(AdminClient):
         )
 
     def get_round(self, round_number: int) -> RoundView:
+        if round_number in self.missing_rounds:
+            raise PrunedError("pruned")
         return self.rounds[round_number]
 
     def get_holders(self, round_number: int) -> list[str]:
@@ -168,6 +178,38 @@ def test_fork_is_found_on_a_peer_behind_the_window(field: str) -> None:
     forked.rounds[2:] = [replace(forked.rounds[2], **{field: "other"})]
 
     assert list_failed_checks(FakeClient(), forked, record_count=2) == {"agreement"}
+
+
+@pytest.mark.parametrize("has_record", [True, False])
+@pytest.mark.parametrize("is_forked", [True, False])
+def test_isolated_peer_ahead_of_the_source_is_compared(is_forked: bool, has_record: bool) -> None:
+    source, ahead = FakeClient(), FakeClient()
+    del source.rounds[4:]
+    ahead.state, ahead.missing_rounds = "isolated", [] if has_record else [3]
+    if is_forked:
+        ahead.rounds[3] = replace(ahead.rounds[3], record_hash=OTHER_HASH)
+
+    assert list_failed_checks(source, ahead) == ({"agreement"} if is_forked else set())
+
+
+@pytest.mark.parametrize("is_forked", [True, False])
+def test_peer_at_a_round_that_the_source_has_pruned_is_compared(is_forked: bool) -> None:
+    source, behind = FakeClient(), FakeClient()
+    source.commit_change(4, pruned_round_count=3)
+    source.missing_rounds = [2]
+    behind.rounds[2:] = [replace(behind.rounds[2], record_hash=OTHER_HASH) if is_forked else behind.rounds[2]]
+
+    assert list_failed_checks(source, behind) == ({"agreement"} if is_forked else set())
+
+
+def test_peer_ahead_that_cannot_be_compared_is_skipped() -> None:
+    source, ahead = FakeClient(), FakeClient()
+    del source.rounds[4:]
+    ahead.state, ahead.missing_rounds, ahead.ledger.find_record_hash = "isolated", [3], lambda number: None
+
+    report = audit_clients({"a": source, "b": ahead})
+
+    assert (report.compared_peer_count, list(report.skipped_peers)) == (1, ["b"])
 
 
 @pytest.mark.parametrize("model", [b"damaged", UnavailableError("no holder")])

@@ -26,11 +26,11 @@ class Violation(msgspec.Struct, frozen=True):
 
 
 class RoundClaim(msgspec.Struct, frozen=True):
-    """What one peer reported for one round. A status has no record_hash."""
+    """What one peer reported for one round. A status has no record_hash, and a ledger no model_hash."""
 
     peer: str
     round: int
-    model_hash: str
+    model_hash: str | None
     record_hash: str | None = None
 
 

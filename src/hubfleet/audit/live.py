@@ -179,12 +179,43 @@ def run_audit(
                 break
         if failure:
             raise UnavailableError(failure)
-        claims += source_claims
+        claims += source_claims + _compare_later_peers(report, clients, claims)
     elif not forks:
         name, reason = min(skipped_peers.items())
         raise UnavailableError(f"no peer reports a round; {name}: {reason}")
     report.add_violations(check_agreement(claims))
     return report
+
+
+def _compare_later_peers(
+    report: AuditReport, clients: Mapping[str, AdminClient], claims: list[RoundClaim]
+) -> list[RoundClaim]:
+    """Return what the peers that are ahead of the source say of its last round, and skip those that cannot."""
+    number, later_claims = report.last_round, []
+
+    def ask_peer(name: str) -> None:
+        try:
+            later_claims.append(_fetch_claim(clients[name], name, number))
+        except HubfleetError as error:
+            report.skipped_peers[name] = (
+                f"it is ahead of {report.source_peer}, and lacks round {number}: {error}"
+            )
+
+    with ThreadPoolExecutor(MAX_CONCURRENT_REQUESTS) as pool:
+        list(pool.map(ask_peer, {claim.peer for claim in claims if claim.round > number}))
+    report.compared_peer_count = len(clients) - len(report.skipped_peers)
+    return sorted(later_claims, key=lambda claim: claim.peer)
+
+
+def _fetch_claim(client: AdminClient, name: str, round_number: int) -> RoundClaim:
+    """A peer that is cut off may reach no holder of the record, whose hash is also in its ledger."""
+    try:
+        view = client.get_round(round_number)
+    except (UnavailableError, NotFoundError, PrunedError):
+        if record_hash := client.get_ledger().find_record_hash(round_number):
+            return RoundClaim(name, round_number, None, record_hash.hex())
+        raise
+    return RoundClaim(name, round_number, view.model_hash, view.record_hash)
 
 
 def _is_active(client: Client) -> bool:
@@ -225,6 +256,12 @@ def _check_history(
     checker = LedgerChecker()
     for round_number in itertools.chain(earlier_rounds, range(first_round, source.round + 1)):
         views, violations = fetch_rounds(client, [round_number])
+        if (
+            not views
+            and round_number in claimed_rounds
+            and (record_hash := ledger.find_record_hash(round_number))
+        ):
+            source_claims.append(RoundClaim(source.peer, round_number, None, record_hash.hex()))
         for view in views:
             report.record_count += 1
             violations += _check_against_roster(checker, view, ledger)
