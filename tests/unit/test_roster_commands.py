@@ -1,5 +1,6 @@
 """The commands that change the roster refuse unusable settings, and report no outcome that they do not know."""
 
+import dataclasses
 import errno
 import json
 import os
@@ -15,12 +16,14 @@ from hubfleet.cli import members
 from hubfleet.cli.changes import ChangeCommand
 from hubfleet.cli.option_groups import SettingOptions
 from hubfleet.errors import ConfigurationError, UnavailableError
+from hubfleet.ledger.change import sign_change
 from hubfleet.ledger.ledger import Ledger
+from hubfleet.ledger.record import Commit
 from hubfleet.ledger.roster import Acknowledgement, Settings
 from hubfleet.provisioning.admin import AdminDirectory
 from hubfleet.provisioning.enrolment import Enrolment
 from hubfleet.provisioning.fleet import build_roster, create_fleet
-from hubfleet.provisioning.peer_directory import PeerConfig, PeerDirectory
+from hubfleet.provisioning.peer_directory import PeerDirectory
 from hubfleet.provisioning.roster_edit import RosterEdit
 from hubfleet.provisioning.validation import InventoryRow, validate_settings
 from hubfleet.views import ChangeView
@@ -65,14 +68,38 @@ def test_update_applies_both_the_inventory_and_the_options(target, tmp_path):
     assert (member.address, member.uplink_mbit) == ("moved:7000", 20)
 
 
-def test_replacement_with_a_new_address_keeps_the_api_address(tmp_path, monkeypatch):
-    former = PeerConfig("p0", "a", 0, "host0:7000", "127.0.0.1:9999")
-    monkeypatch.setattr(Enrolment, "_read_former_config", lambda self, name: former)
-    rows = {5: InventoryRow("p0", "a", "moved:7001")}
+@pytest.mark.parametrize(
+    ("former_addresses", "updated_address", "replacement_address", "expected_addresses"),
+    [
+        (("10.0.0.1:7000", "127.0.0.1:9999"), None, "moved:7001", ("*:7001", "127.0.0.1:9999")),
+        (("10.0.0.1:7000", "127.0.0.1:9999"), "10.0.0.9:7000", None, ("10.0.0.9:7000", "127.0.0.1:9999")),
+        (("*:7000", "10.0.0.1:9999"), "10.0.0.9:7001", None, ("10.0.0.9:7001", "127.0.0.1:20005")),
+        (("*:7000", "10.0.0.1:9999"), "10.0.0.1:7001", None, ("10.0.0.1:7001", "10.0.0.1:9999")),
+        (("192.168.0.5:7000", "0.0.0.0:9999"), "10.0.0.9:7000", None, ("192.168.0.5:7000", "0.0.0.0:9999")),
+        (("*:7001", "10.0.0.9:9999"), "10.0.0.9:7001", None, ("*:7001", "10.0.0.9:9999")),
+    ],
+    ids=["replace --address", "host", "host and port", "port", "forwarded port", "edited copy"],
+)
+def test_replacement_inherits_only_the_addresses_that_are_still_valid(
+    former_addresses, updated_address, replacement_address, expected_addresses, tmp_path
+):
+    rows = [InventoryRow(f"p{index}", "a", f"10.0.0.{index + 1}:7000") for index in range(5)]
+    rows[0] = dataclasses.replace(
+        rows[0], listen_address=former_addresses[0], api_address=former_addresses[1]
+    )
+    create_fleet(rows, MODEL, Settings(), tmp_path)
+    admin = AdminDirectory(tmp_path / "admin")
+    ledger = Ledger.from_genesis(admin.read_genesis())
+    if updated_address:
+        moved = msgspec.structs.replace(ledger.roster.members[0], address=updated_address)
+        change = sign_change(ledger.roster, 0, admin.sign, members=(moved,))
+        record = ledger.build_record(ledger.record.body.model, live_peers=31, change=change)
+        ledger = ledger.advance(Commit(record, 31))
+    row = InventoryRow("p0", "a", replacement_address or updated_address)
 
-    (config,) = Enrolment(None, SimpleNamespace(roster=ROSTER), rows, tmp_path)._configs
+    (config,) = Enrolment(admin, ledger, {5: row}, tmp_path / "peers")._configs
 
-    assert config.api_address == former.api_address and config.listen_address.endswith(":7001")
+    assert (config.listen_address, config.api_address) == expected_addresses
 
 
 @pytest.mark.parametrize("token", ["secret\nsecond", "secret\u20ac"])
@@ -102,7 +129,7 @@ def test_replacement_into_another_output_directory_keeps_the_api_address(tmp_pat
     admin, new_rows = AdminDirectory(tmp_path / "fleet" / "admin"), {5: InventoryRow("p0", "a", "host0:7000")}
 
     with PeerDirectory(tmp_path / "fleet" / "peers" / "p0").lock():
-        (config,) = Enrolment(admin, SimpleNamespace(roster=ROSTER), new_rows, tmp_path / "other")._configs
+        (config,) = Enrolment(admin, create_ledger(ROSTER), new_rows, tmp_path / "other")._configs
 
     assert config.api_address == "0.0.0.0:9999"
 

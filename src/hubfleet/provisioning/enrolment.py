@@ -7,11 +7,13 @@ import os
 import shutil
 import tempfile
 from collections.abc import Callable, Mapping, Sequence
+from functools import cached_property
 from pathlib import Path
 
 import msgspec
 
 from hubfleet.errors import ConfigurationError
+from hubfleet.ledger.former_addresses import list_former_entries
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Member
 from hubfleet.provisioning.admin import AdminDirectory
@@ -78,18 +80,24 @@ class Enrolment:
                 return former.config
         return None
 
+    @cached_property
+    def _former_entries(self) -> list[Member]:
+        return list_former_entries(self._admin.read_genesis().roster, self._ledger)
+
     def _inherit_addresses(self, row: InventoryRow) -> InventoryRow:
         former, member = self._find_inherited_config(row.name), self._ledger.roster.by_name.get(row.name)
         if former is None or member is None:
             return row
-        # With a new address, a listen_address on the old port or interface would not be reachable.
-        listen_address = former.listen_address if member.address == row.address else None
-        is_on_old_host = (
-            parse_address(former.api_address)[0]
-            == parse_address(member.address)[0]
-            != parse_address(row.address)[0]
-        )
-        api_address = None if is_on_old_host else former.api_address
+        # `members update --address` does not change the directory that the operator keeps.
+        entries = [member, *(item for item in self._former_entries if item.id == member.id)]
+        old_hosts, old_ports = map(set, zip(*(parse_address(item.address) for item in entries), strict=True))
+        host, port = parse_address(row.address)
+        old_hosts, old_ports = old_hosts - {host}, old_ports - {port}
+        listen_host, listen_port = parse_address(former.listen_address)
+        # On an old port or interface, the new box would not be reachable.
+        is_outdated = member.address != row.address or listen_host in old_hosts or listen_port in old_ports
+        listen_address = None if is_outdated else former.listen_address
+        api_address = None if parse_address(former.api_address)[0] in old_hosts else former.api_address
         return dataclasses.replace(
             row,
             api_address=row.api_address or api_address,
