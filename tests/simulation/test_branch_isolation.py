@@ -45,9 +45,9 @@ def first_rounds(monkeypatch):
     """A list that receives the first abandoned round of each peer that moves its files aside."""
     rounds, move_files = [], rejoin._move_files
 
-    def record_move(disk, first_round, timeline_id):
-        rounds.append(first_round)
-        move_files(disk, first_round, timeline_id)
+    def record_move(disk, rounds_by_directory, timeline_id):
+        rounds.append(min(rounds_by_directory.values()))
+        move_files(disk, rounds_by_directory, timeline_id)
 
     monkeypatch.setattr(rejoin, "_move_files", record_move)
     return rounds

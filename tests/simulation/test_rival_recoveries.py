@@ -12,6 +12,7 @@ from tests.simulation.test_recovery import (
     collect_status,
     freeze_survivors,
     is_suspended,
+    lose_majority_after_votes,
     open_simulation,
     recover_fleet,
     wait_for_rounds,
@@ -167,6 +168,27 @@ def test_mistaken_recovery_of_a_cut_off_minority_is_undone_without_loss(
             assert view.state == "committed"
         view = simulation.call_peer(majority[0], lambda peer: peer.get_round(majority[0].ledger.round))
         assert view.updates
+
+
+def test_proposal_that_an_undone_recovery_kept_is_served_with_its_voters():
+    with open_simulation(3, 2, 2) as simulation:
+        allow_several_histories(simulation)
+        site, number = lose_majority_after_votes(simulation)
+        majority = simulation.list_other_hosts(site)
+        recover_fleet(simulation, site[0])
+        wait_until_voting(simulation, site)
+        assert not simulation.call_peer(site[0], lambda peer: peer.get_round(number)).voters
+        for host in majority:
+            host.start()
+
+        correct_recovery(simulation, majority)
+
+        wait_until_voting(simulation, simulation.hosts)
+        simulation.run_for(120.0)
+        for host in simulation.hosts:
+            view = simulation.call_peer(host, lambda peer: peer.get_round(number))
+            assert len(view.voters) >= 4 and not view.is_recovered
+        assert len(simulation.list_round_replicas(number)) >= 5
 
 
 def test_link_to_a_peer_of_the_abandoned_history_does_not_refuse_the_correction(monkeypatch):

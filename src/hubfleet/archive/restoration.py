@@ -18,7 +18,7 @@ from hubfleet.archive.symbol_file import SymbolFile, build_seed, decode_file
 from hubfleet.archive.symbol_transfer import RestoreRound, SymbolTransfer
 from hubfleet.context import PeerContext
 from hubfleet.errors import PrunedError, UnavailableError
-from hubfleet.ledger.bitmap import list_bits
+from hubfleet.ledger.bitmap import decode_bitmap, list_bits
 from hubfleet.ledger.record import Commit
 from hubfleet.ledger.snapshot import StoredCommit
 from hubfleet.runtime.buffers import Buffer
@@ -38,7 +38,9 @@ def decode_round(files: Collection[SymbolFile], needs_model: bool) -> tuple[Comm
     first = next(iter(files))
     symbols = {build_seed(file.record_hash, file.owner): file.symbols for file in files}
     record, model = decode_symbols(symbols, first.payload_sizes)
-    commit = StoredCommit(bytes(record), first.voters).to_commit()
+    # The peers of a recovery that was undone have no voters for the proposal that it kept.
+    voters = next((file.voters for file in files if decode_bitmap(file.voters)), first.voters)
+    commit = StoredCommit(bytes(record), voters).to_commit()
     if commit.record.hash != first.record_hash or (
         needs_model and not commit.record.body.model.matches(model)
     ):

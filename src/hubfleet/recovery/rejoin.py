@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+from collections.abc import Mapping
 from functools import partial
 
 from hubfleet.aggregation.vector_store import UPDATE_DIRECTORY
@@ -22,26 +23,40 @@ _ROUND_PATTERNS = {
 
 async def finish_abandonment(components: PeerComponents) -> None:
     """Move the files that the loaded state marks as abandoned, if any. Waits while the disk fails."""
-    context, state = components.context, components.state
+    state = components.state
     if (first_round := state.first_abandoned_round) is not None:
-        await state.retry_disk_operation(partial(_save_whole_models, components, first_round))
-        move_files = partial(_move_files, context.disk, first_round, context.required_epoch.timeline_id)
-        await state.retry_disk_operation(lambda: context.disk.run(move_files))
+        await state.retry_disk_operation(partial(_abandon_files, components, first_round))
         state.first_abandoned_round = None
 
 
-async def _save_whole_models(components: PeerComponents, first_round: int) -> None:
-    """The checkpoint of an abandoned delta may stay in the store, which deletes it later."""
-    store = RoundStore(components.context, components.state.report_error)
+async def _abandon_files(components: PeerComponents, first_round: int) -> None:
+    """A proposal that an abandoned recovery has kept goes too, since only the other branch has its voters.
+
+    Its symbols, and the updates that are based on it, are valid on that branch.
+    """
+    context = components.context
+    store = RoundStore(context, components.state.report_error)
     await store.load()
+    parent = await store.read_commit(first_round - 1)
+    first_record_round = parent.round if parent and parent.is_kept_proposal else first_round
+    await _save_whole_models(store, first_record_round)
+    first_rounds = dict.fromkeys(_ROUND_PATTERNS, first_round)
+    first_rounds |= dict.fromkeys((RECENT_DIRECTORY, ARCHIVE_DIRECTORY), first_record_round)
+    await context.disk.run(
+        partial(_move_files, context.disk, first_rounds, context.required_epoch.timeline_id)
+    )
+
+
+async def _save_whole_models(store: RoundStore, first_round: int) -> None:
+    """The checkpoint of an abandoned delta may stay in the store, which deletes it later."""
     newest_round = max(store.recent_rounds, default=-1)
     for number in sorted(store.recent_rounds):
         if number >= first_round and (store.has_record(number) or number == newest_round):
             await store.save_checkpoint(number)
 
 
-def _move_files(disk: Disk, first_round: int, timeline_id: bytes) -> None:
-    """Move the files of first_round and later. Blocks, and can be repeated after a crash."""
+def _move_files(disk: Disk, first_rounds: Mapping[str, int], timeline_id: bytes) -> None:
+    """Move each directory's files from its round in first_rounds on. Blocks, and can be repeated after a crash."""
     target = f"{ABANDONED_DIRECTORY}/{timeline_id.hex()}"
     for directory, parent in ((ABANDONED_DIRECTORY, "."), (target, ABANDONED_DIRECTORY)):
         disk.make_directory(directory)
@@ -50,7 +65,7 @@ def _move_files(disk: Disk, first_round: int, timeline_id: bytes) -> None:
         with contextlib.suppress(FileNotFoundError):
             for name in disk.list_directory(directory):
                 match = pattern.match(name)
-                if match and int(match[1]) >= first_round and not name.endswith(TEMPORARY_SUFFIX):
+                if match and int(match[1]) >= first_rounds[directory] and not name.endswith(TEMPORARY_SUFFIX):
                     disk.rename(f"{directory}/{name}", f"{target}/{name}")
             disk.sync_directory(target)
             disk.sync_directory(directory)
