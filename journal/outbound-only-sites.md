@@ -73,13 +73,13 @@ A round's data needs no forwarding: uploads go to dialable hubs, and models retu
 - **The dial-back probe stays** for an undeclared NAT or a closed port, as fleets of release 0.3.0 may have. Declared sites skip it.
 - **A box that knows no dialable address is lost.** Random seed 1600000288 (5 to 30 peers) wiped a one-box site after every dialable
   member of the first roster had been removed or readdressed. The fleet dials any other peer in that state. No protocol can reach
-  this one, so the manual states the condition. The simulated operator now keeps one such address, and a hop from behind NAT counts
-  as connected only if the box knows the address.
+  this one, so the operator gives it a [seed address](wrong-last-address.md). A hop from behind NAT counts
+  as connected only if the box's roster has the address.
 
 ## A recovery whose survivors are all outbound-only
 **Problem.** Random seed 1720000339 (`--peers 5:12`, at `28a93fa1`) lost every dialable site, and recovered through the one box behind NAT. The lost majority returned and committed 15 rounds of its own.
 It is suspended at its first contact with a survivor, but only the lost peers dialled, and they cannot dial such a survivor. They do not know the peers that were added later.
 
-**Decision.** The survivors of such a recovery dial the lost dialable peers, one every 2 heartbeats, and each again 10 minutes after a handshake. The admission already sends the recovery to any removed peer.
+**Decision.** The survivors of such a recovery dial the lost dialable peers, one every 2 heartbeats, [also after a handshake](undone-recovery-behind-nat.md). The admission already sends the recovery to any removed peer.
 This has no end, since a lost site can return at any time. It costs a survivor one failed connection attempt per 4 s. Dialling after every recovery was rejected: it would add that traffic where the lost peers find a survivor by themselves.
 `spec/epochs.pml` already allows any contact between two peers. `test_lost_majority_is_suspended_although_it_can_dial_no_survivor` fails without the dials.

@@ -72,6 +72,7 @@ class Fleet:
         for host in self.hosts:
             host.genesis, host.is_enrolled, host.was_enrolled = self.genesis, True, True
         for host in self.all_hosts:
+            self.network.first_addresses[host.id] = host.member.address
             host.disk.files.on_durable = partial(self._notify_durable, host)
             host.disk.files.on_remove = partial(self._notify, self.remove_callbacks, host)
             host.disk.files.on_rename = partial(self._notify, self.rename_callbacks, host)

@@ -57,6 +57,7 @@ class Machine(abc.ABC):
         """True also while the process is paused."""
         self._fleet = fleet
         self._rng = rng
+        self.gets_seeds = True
         self._power_cut_id: int | None = None
 
     def __repr__(self) -> str:
@@ -107,6 +108,7 @@ class Machine(abc.ABC):
                 start_ledger=start_ledger,
             )
         )
+        self.peer.components.links.fallback.read_seed_addresses = self._read_seed_addresses
         self.peer.limit_memory(lambda: self.memory_limit)
         self._load_key()
         self.is_running = True
@@ -116,6 +118,18 @@ class Machine(abc.ABC):
         self.loop.spawn_task(self._run_peer(run, release), "exception in Peer.run")
         self._on_start()
         fleet.record_fault(self.name, "starts")
+
+    async def _read_seed_addresses(self) -> list[str]:
+        """As the manual asks, the operator gives a box behind NAT seeds if it knows no address that works."""
+        network = self._fleet.network
+        if not self.gets_seeds or self.id not in network.nat_peers:
+            return []
+        dialable = [
+            host for host in self._fleet.hosts if host.id not in network.nat_peers and host.is_responsive
+        ]
+        addresses = [network.addresses.get(host.id, host.member.address) for host in dialable]
+        is_known = any(member.address in addresses for member in self.ledger.roster.members)
+        return [] if is_known else addresses
 
     def renew_key(self) -> None:
         """Install the next key, and close the connections of the old one gradually, as CertificateService does."""

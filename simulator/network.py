@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 
 from hubfleet.ledger.bitmap import list_bits, make_bitmap
 from hubfleet.runtime.buffers import Buffer
-from hubfleet.transport.network import FrameHandler
+from hubfleet.transport.network import FrameHandler, WrongPeerError
 from simulator.bandwidth import SharedLink
 from simulator.config import FleetConfig
 from simulator.connection import VirtualConnection
@@ -61,6 +61,8 @@ class VirtualNetwork:
         """The part of blocked that small packets do not reach either."""
         self.addresses: dict[int, str] = {}
         """The peers that have moved, and can be dialled only at this address."""
+        self.first_addresses: dict[int, str] = {}
+        """Where a dial that names no peer finds those that have not moved."""
         self.rejected_dials: set[tuple[int, int]] = set()
         """The (source id, destination id) pairs whose new connections a firewall refuses."""
         self.dropped_dials: set[tuple[int, int]] = set()
@@ -107,6 +109,11 @@ class VirtualNetwork:
         """Return whether no NAT prevents it."""
         is_in_site = self._site_indexes[source_id] == self._site_indexes[destination_id]
         return is_in_site or destination_id not in self.nat_peers
+
+    def find_peer(self, address: str) -> int | None:
+        """Return the peer at address, preferably one that listens."""
+        peer_ids = [key for key, value in (self.first_addresses | self.addresses).items() if value == address]
+        return max(peer_ids, key=self.interfaces.__contains__, default=None)
 
     def can_send(self, source_id: int, destination_id: int, is_large: bool = False) -> bool:
         blocked = self.blocked if is_large else self.fully_blocked
@@ -241,7 +248,18 @@ class NetworkInterface:
         self.network.interfaces[self.peer_id] = self
 
     async def probe_port(self, peer_id: int, address: str) -> None:
-        await self._reach_listener(peer_id, address)
+        await self._reach_listener(self._find_target(peer_id, address), address)
+
+    def _find_target(self, peer_id: int | None, address: str) -> int:
+        """Return peer_id, unless it is None or has left address to another peer."""
+        network = self.network
+        if peer_id is not None and (not address or network.addresses.get(peer_id, address) == address):
+            return peer_id
+        if (found_id := network.find_peer(address)) is not None:
+            return found_id
+        if peer_id is None:
+            raise ConnectionRefusedError(f"no peer has the address {address}")
+        return peer_id
 
     async def _reach_listener(self, peer_id: int, address: str) -> "NetworkInterface":
         network = self.network
@@ -262,9 +280,13 @@ class NetworkInterface:
             raise ConnectionRefusedError(f"nothing listens on {address}")
         return target
 
-    async def connect(self, peer_id: int, address: str, has_small_packets: bool = False) -> VirtualConnection:
-        target = await self._reach_listener(peer_id, address)
-        connection = VirtualConnection(self, peer_id)
+    async def connect(
+        self, peer_id: int | None, address: str, has_small_packets: bool = False
+    ) -> VirtualConnection:
+        target = await self._reach_listener(self._find_target(peer_id, address), address)
+        if peer_id not in (None, target.peer_id):
+            raise WrongPeerError(f"{address} has the certificate of peer {target.peer_id}", target.peer_id)
+        connection = VirtualConnection(self, target.peer_id)
         connection.remote = VirtualConnection(target, self.peer_id)
         connection.remote.remote = connection
         connection.has_small_packets = connection.remote.has_small_packets = has_small_packets

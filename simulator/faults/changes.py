@@ -225,8 +225,6 @@ class ChangeFaults:
         added = self._operator.list_spares()[: fields.get("added_count", 0)]
         if via is None or not self._can_change(fields.get("removed", []), added):
             return False
-        if context.fleet.network.nat_peers and not self._keeps_first_address(fields):
-            return False
         if (fields.get("settings") or via.ledger.roster.settings).has_remote_acknowledgement:
             members = (
                 *via.ledger.roster.members,
@@ -243,13 +241,6 @@ class ChangeFaults:
             if context.rng.random() < 0.3:
                 host.start()  # Before it is enrolled.
         return True
-
-    def _keeps_first_address(self, fields: dict[str, Any]) -> bool:
-        """Return whether a wiped host behind NAT can still dial a member of the first roster, as the manual asks."""
-        fleet = self._context.fleet
-        changed_ids = {item.id for item in (*fields.get("removed", ()), *fields.get("updated", ()))}
-        kept = (host for host in fleet.hosts if host.id not in changed_ids | fleet.network.nat_peers)
-        return any(host.member in fleet.roster.members for host in kept)
 
     def _accept_update_loss(self, request: Request) -> None:
         """Usually repeat a refused command with the option that the refusal names."""

@@ -15,6 +15,7 @@ from tests.simulation.fleets import assert_round_includes_every_peer
 from tests.simulation.test_membership import commit_change
 from tests.simulation.test_recovery import collect_status, recover_fleet, wait_until_suspended
 from tests.simulation.test_removal_checks import get_refusal
+from tests.simulation.test_rival_recoveries import allow_several_histories
 
 
 @contextmanager
@@ -184,6 +185,50 @@ def test_lost_majority_is_suspended_although_it_can_dial_no_survivor():
         wait_until_suspended(simulation, lost, timeout=60)
 
 
+def test_outbound_only_site_stops_its_history_soon_after_its_recovery_is_undone():
+    with run_fleet((2, 2), (3,)) as simulation:
+        intact, site = simulation.hosts[:4], simulation.hosts[4:]
+        simulation.monitor.checkers.clear()
+        allow_several_histories(simulation)
+        cut_id = simulation.partition(site, intact)
+        simulation.run_for(60.0)
+        recover_fleet(simulation, site[0])
+        simulation.heal_partition(cut_id)
+        wait_until_suspended(simulation, intact)
+        simulation.run_for(60.0)  # Each survivor has reached each lost peer.
+
+        recover_fleet(simulation, intact[0])
+
+        epoch = intact[0].peer.components.context.required_epoch
+        simulation.run_until(
+            lambda: all(host.peer.components.context.required_epoch == epoch for host in site),
+            10,
+            "the end of the site's history",
+        )
+        simulation.run_until(
+            lambda: all(host.is_running and host.ledger.epoch == epoch for host in site), 60, "the rejoin"
+        )
+
+
+def test_lost_majority_is_suspended_after_the_only_dialable_survivor_has_failed():
+    with run_fleet((3, 3, 1), (4,)) as simulation:
+        lost, dialable = simulation.hosts[:6], simulation.hosts[6]
+        simulation.monitor.checkers.clear()
+        simulation.allow_several_histories()
+        for host in lost:
+            host.lose_power()
+        simulation.run_for(60.0)
+        recover_fleet(simulation, dialable)
+        simulation.run_for(60.0)
+        dialable.lose_power()
+        simulation.run_for(60.0)
+
+        for host in lost:
+            host.start()
+
+        wait_until_suspended(simulation, lost, timeout=60)
+
+
 def test_recovery_waits_for_survivors_that_are_still_searching_for_a_dialable_peer():
     config = FleetConfig(
         (*[Site(1)] * 40, *[Site(1, is_outbound_only=True)] * 3),
@@ -292,7 +337,6 @@ def test_new_address_of_the_only_dialable_member_must_accept_a_connection():
 
 @pytest.mark.parametrize("group_size", [1, 3])
 def test_sites_follow_new_addresses_of_every_dialable_member(group_size):
-    """The operator of the random runs always keeps one address of the first roster."""
     with run_fleet((1, 1, 1), (2, 1)) as simulation:
         hosts = simulation.hosts
         for start in range(0, 3, group_size):
@@ -303,5 +347,88 @@ def test_sites_follow_new_addresses_of_every_dialable_member(group_size):
             host.kill()
             host.start()
 
+        assert_round_includes_every_peer(simulation, simulation.history.latest_round + 3)
+        simulation.finish()
+
+
+def test_site_that_missed_the_replacement_of_every_dialable_member_rejoins():
+    with run_fleet((1, 1), (4, 2), spare_site_indexes=(0, 1)) as simulation:
+        dialable, via, site = simulation.hosts[:2], simulation.hosts[2], simulation.hosts[6:]
+        for host in site:
+            host.gets_seeds = False
+        cut_id = simulation.partition(site, [host for host in simulation.all_hosts if host not in site])
+        for old, new in zip(dialable, simulation.operator.list_spares(), strict=True):
+            new.member = msgspec.structs.replace(new.member, address=old.member.address)
+            commit_change(simulation, via, removed=[old], added_count=1, abandoned_update_owners=(old.id,))
+            old.kill()
+            simulation.network.addresses[old.id] = "absent.invalid:1"
+            new.start()
+            simulation.wait_for_round(simulation.history.latest_round + 3, [new])
+        latest_round = simulation.history.latest_round
+
+        simulation.heal_partition(cut_id)
+
+        simulation.run_until(
+            lambda: all(host.get_status().round >= latest_round for host in site), 60, "the catch-up"
+        )
+
+
+@pytest.mark.parametrize("is_declared", [True, False])
+@pytest.mark.parametrize("via_index", [0, 2])
+def test_last_address_that_works_is_not_given_up(is_declared, via_index):
+    with run_fleet((1, 1), (2, 2)) as simulation:
+        (dialable, stopped, *_), via = simulation.hosts, simulation.hosts[via_index]
+        if not is_declared:
+            simulation.wait_for_round(
+                commit_change(simulation, via, outbound_only_sites=()), simulation.hosts
+            )
+        stopped.kill()
+        simulation.network.addresses[dialable.id] = dialable.member.address
+        moved = [msgspec.structs.replace(dialable.member, address="wrong.invalid:1")]
+
+        for fields in ({"updated": moved}, {"removed": [dialable]}):
+            assert "no member that stays dialable" in get_refusal(simulation, via, **fields)
+
+        simulation.network.nat_dial_count = 0
+
+
+@pytest.mark.parametrize("nat_sizes", [(2, 2), (4, 1)], ids=["no site is a quorum", "one site is a quorum"])
+def test_fleet_restarts_with_a_wrong_address_for_its_last_dialable_member(nat_sizes):
+    with run_fleet((1, 1), nat_sizes) as simulation:
+        dialable, lost, *others = simulation.hosts
+        member, running = dialable.member, [dialable, *others]
+        moved = [msgspec.structs.replace(member, address="wrong.invalid:1")]
+        simulation.wait_for_round(commit_change(simulation, others[0], updated=moved), simulation.hosts)
+        simulation.network.addresses[dialable.id] = member.address
+        for host in simulation.hosts:
+            host.gets_seeds = False
+            host.kill()
+        for host in running:
+            host.start()
+
+        simulation.run_until(
+            lambda: all(host.get_status().state == "active" for host in running), 60, "the reconnection"
+        )
+
+        number = commit_change(simulation, others[-1], updated=[member])
+        lost.start()
+        assert_round_includes_every_peer(simulation, number + 3)
+
+
+def test_wiped_box_that_knows_no_current_address_rejoins_through_a_seed():
+    with run_fleet((1, 1), (3, 1)) as simulation:
+        via, wiped = simulation.hosts[2], simulation.hosts[-1]
+        for host in simulation.hosts[:2]:
+            moved = [msgspec.structs.replace(host.member, address=f"new-{host}.invalid:1")]
+            simulation.wait_for_round(commit_change(simulation, via, updated=moved), simulation.hosts)
+        wiped.gets_seeds = False
+        wiped.wipe_disk()
+        wiped.start()
+        simulation.run_for(60.0)
+        assert wiped.get_status().round is None
+
+        wiped.gets_seeds, latest_round = True, simulation.history.latest_round
+
+        simulation.run_until(lambda: (wiped.get_status().round or 0) >= latest_round, 60, "the catch-up")
         assert_round_includes_every_peer(simulation, simulation.history.latest_round + 3)
         simulation.finish()

@@ -25,6 +25,7 @@ from hubfleet.ledger.errors import ChangeRefusedError, InvalidSignatureError
 from hubfleet.ledger.record import ModelManifest
 from hubfleet.ledger.replacement import Replacement
 from hubfleet.ledger.roster import Roster
+from hubfleet.membership.address_admission import check_dialable_members
 from hubfleet.membership.member_drain import (
     DRAIN_STEP,
     MAX_CONCURRENT_REQUESTS,
@@ -36,7 +37,6 @@ from hubfleet.membership.member_drain import (
 )
 from hubfleet.membership.model_admission import check_replacement
 from hubfleet.membership.pending_change import ProposeChange
-from hubfleet.overlay.election import Status
 from hubfleet.overlay.plan import CandidateDelta
 from hubfleet.recovery.fork_monitor import KnownBranches
 from hubfleet.runtime.buffers import Buffer
@@ -50,7 +50,6 @@ UPLOAD_STEP = "the upload of the model"
 STAGING_STEP = "the transfer of the model"
 RETRY_HEARTBEATS = 0.5
 ROUND_TRIP_SAMPLE_COUNT = 3  # The first one may include a handshake.
-MAX_CONCURRENT_HANDSHAKES = 8
 MAX_STAGING_COUNT = 2
 """A round that stages the change and commits without it has waited for a timeout. A crash can cause that once."""
 
@@ -332,7 +331,7 @@ class Changes:
             await self._check_round_trips(attempt.signed, roster)
         if attempt.replacement and not self._find_model(attempt):  # A staged model has passed before.
             await check_replacement(self._components, attempt.signed, attempt.replacement, roster)
-        await self._check_dialable_members(roster)
+        await check_dialable_members(self._components, roster)
 
     async def _check_round_trips(self, signed: SignedChange, roster: Roster) -> None:
         """Every timeout follows heartbeat_interval, so below the round-trip time no change could correct it."""
@@ -351,33 +350,6 @@ class Changes:
             raise ChangeRefusedError(
                 f"--heartbeat-interval {interval:g} is below the round-trip time: {len(results)} members answer, "
                 f"and only {count} of them within {interval:g} s"
-            )
-
-    async def _check_dialable_members(self, roster: Roster) -> None:
-        """If every remaining dialable member is behind NAT or has a wrong address, no change could correct it."""
-        context, old_roster = self._context, self._context.roster
-        old_ids = {item for peer_ids in old_roster.dialable_sites.values() for item in peer_ids}
-        kept_ids = old_ids & {item for peer_ids in roster.dialable_sites.values() for item in peer_ids}
-        unmoved = {item for item in kept_ids if roster.by_id[item].address == old_roster.by_id[item].address}
-        is_unaffected = kept_ids == old_ids and (unmoved or not old_ids)
-        if is_unaffected or not roster.outbound_only_sites or len(roster.by_site) == 1:
-            return
-        dial_back_status = self._components.elevator.dial_back.status
-        is_verified = context.peer_id in unmoved and dial_back_status == Status.REACHABLE
-
-        async def verify_member(peer_id: int) -> None:
-            nonlocal is_verified
-            if not (is_verified or context.is_in_site(peer_id)):
-                async with asyncio.timeout(context.settings.request_timeout):
-                    await context.messenger.probe_handshake(peer_id, roster.by_id[peer_id].address)
-                is_verified = True
-
-        await collect_responses(sorted(kept_ids), verify_member, MAX_CONCURRENT_HANDSHAKES)
-        if not is_verified:
-            raise ChangeRefusedError(
-                "no member that stays dialable is known to accept connections from other sites at its "
-                "address after the change, so the sites could not reconnect; make one reachable first, and send "
-                "the change through a peer that can dial it from another site"
             )
 
     async def _call_coordinator(

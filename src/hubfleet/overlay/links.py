@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable
 
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
+from hubfleet.overlay.fallback_addresses import FallbackDialler
 from hubfleet.overlay.gateways import count_gateways, select_gateways
 from hubfleet.overlay.partition import PartitionGossip, PartitionMembership
 from hubfleet.overlay.reachability import (
@@ -65,6 +66,7 @@ class Links:
         self._dialling: dict[int, bool] = {}  # Whether each dial counts towards the number of links.
         self._retry_times: dict[int, float] = {}
         self.search = PeerSearch(context)
+        self.fallback = FallbackDialler(context)
         self._rendezvous = Rendezvous(context)
         self._partition = PartitionMembership(context, self.broadcast)
         self._scan = ReachabilityScan(context, self._partition, self._dial_probed_member)
@@ -163,6 +165,7 @@ class Links:
         while not context.is_removed:
             self._check_isolation()
             self._check_links()
+            self.fallback.set_running(self._is_isolated() or self._lacks_remote_link())
             self.throttle.update_requests()
             self.throttle.flush_if_due()
             targets = self._get_target_counts()
@@ -184,6 +187,7 @@ class Links:
             else:
                 await self._changed.wait(context.heartbeat_interval / 2)
         self._scan.set_running(False)
+        self.fallback.set_running(False)
 
     def _dial_in_turn(self, peer_ids: Iterable[int], count: int) -> None:
         """Dial the count of peer_ids that were dialled longest ago."""
@@ -218,6 +222,10 @@ class Links:
     def _is_isolated(self) -> bool:
         is_starting = get_time() - self.start_time < self._context.settings.failure_timeout
         return not is_starting and not self.has_quorum_contact()
+
+    def _lacks_remote_link(self) -> bool:
+        """A site that is a quorum by itself is never isolated, and the other sites may be unable to dial it."""
+        return len(self._context.roster.by_site) > 1 and not self.list_remote() and self.is_gateway()
 
     def _check_isolation(self) -> None:
         """The site's gateways may all be dead. A later liveness check that reached this peer replaces them.

@@ -54,6 +54,7 @@ class PeerDirectory:
         self.token_path = self.path / "api.token"
         self.genesis_path = self.path / "genesis.msgpack"
         self.initial_model_path = self.path / "initial.safetensors"
+        self.seeds_path = self.path / "seeds"
         self.data_path = self.path / "data"
 
     @cached_property
@@ -81,6 +82,18 @@ class PeerDirectory:
     def read_initial_model(self) -> bytes:
         with _translate_errors(self.initial_model_path):
             return self.initial_model_path.read_bytes()
+
+    def read_seed_addresses(self) -> list[str]:
+        """Return the addresses in the optional seeds_path, which has one on each line that is no comment."""
+        with _translate_errors(self.seeds_path):
+            try:
+                lines = self.seeds_path.read_text("utf-8-sig").splitlines()
+            except FileNotFoundError:
+                return []
+            addresses = [address for line in lines if (address := line.partition("#")[0].strip())]
+            for address in addresses:
+                parse_address(address)
+            return addresses
 
     def sync_files(self, subdirectories: Sequence[str]) -> None:
         """Make the files durable that an operator may have copied or moved here. Blocks.

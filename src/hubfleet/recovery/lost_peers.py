@@ -1,47 +1,52 @@
-"""Sends a recovery to the peers that it removed, if they can dial none of its survivors (rule S11).
+"""Exchanges recoveries with the peers that one removed, if they can dial none of its survivors (rule S11).
 
 A lost majority that returns is suspended at its first contact with a survivor, and usually dials one itself. If all
-survivors are outbound-only, it would go on with its own history. See journal/outbound-only-sites.md.
+survivors are outbound-only, it would go on with its own history. So would the survivors, once the majority has undone
+the recovery, and therefore the dials go on after a contact. See journal/outbound-only-sites.md.
 """
 
 import asyncio
-from contextlib import suppress
 
 from hubfleet.context import PeerContext
+from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.roster import Member
-from hubfleet.runtime.tasks import get_time
 
 DIAL_HEARTBEATS = 2
-REPEAT_SECONDS = 600.0
-"""After a handshake, whose message may have been lost. A peer that has the recovery passes it on."""
 
 
 class LostPeerDialler:
     def __init__(self, context: PeerContext) -> None:
         self._context = context
-        self._due_times: dict[int, float] = {}
 
     async def run(self) -> None:
         context = self._context
         while True:
             if not (members := self._list_lost_members()):
-                await context.roster_changed.wait()
+                await context.ledger_changed.wait()
             for member in members:
-                if self._due_times.get(member.id, 0.0) <= get_time():
-                    context.tasks.spawn(self._send_recovery(member))
+                context.tasks.spawn(context.messenger.address_finder.contact_address(member.address))
                 await asyncio.sleep(DIAL_HEARTBEATS * context.heartbeat_interval)
 
     def _list_lost_members(self) -> list[Member]:
-        """Return the dialable peers that a recovery removed, if this peer survived it and no dialable one did."""
-        context, roster = self._context, self._context.roster
+        """Return the dialable peers that a recovery removed, if this peer is its survivor and no live one is dialable.
+
+        The links dial an address that a member has taken over.
+        """
+        context, roster, live_peers = (
+            self._context,
+            self._context.roster,
+            self._context.ledger.record.live_peers,
+        )
         members: list[Member] = []
         for recovery in context.ledger.recoveries.values():
             id_count = roster.get_parameters(recovery.round).id_count
             survivors = [peer_id for peer_id in roster.by_id if peer_id < id_count]
-            if context.peer_id in survivors and all(map(roster.is_outbound_only, survivors)):
+            live_survivors = (peer_id for peer_id in survivors if has_bit(live_peers, peer_id))
+            if context.peer_id in survivors and all(map(roster.is_outbound_only, live_survivors)):
+                addresses = {item.address for item in roster.members if context.is_dialable(item.id)}
                 sites = self._find_outbound_only_sites(recovery.round)
                 lost = (item.member for item in roster.former_members if item.last_round == recovery.round)
-                members += [member for member in lost if member.site not in sites]
+                members += [item for item in lost if item.site not in sites and item.address not in addresses]
         context.rng.shuffle(members)
         return members
 
@@ -54,9 +59,3 @@ class LostPeerDialler:
             ):
                 return sites
         return self._context.genesis.roster.outbound_only_sites
-
-    async def _send_recovery(self, member: Member) -> None:
-        with suppress(OSError):
-            async with asyncio.timeout(self._context.settings.request_timeout):
-                await self._context.messenger.send_recovery(member.id, member.address)
-            self._due_times[member.id] = get_time() + REPEAT_SECONDS

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Iterable
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, TypeAlias, TypeVar
@@ -12,6 +12,7 @@ import msgspec
 
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import TaskOwner, get_time
+from hubfleet.transport.address_finder import AddressFinder
 from hubfleet.transport.admission import Admission, Denied, EpochNotice, MemberDirectory
 from hubfleet.transport.black_holes import (
     BlackHoleDetector,
@@ -122,6 +123,9 @@ class Messenger:
         self.subscribe(Denied, admission.on_denied)
         self.black_holes = BlackHoleDetector(
             tasks, directory, self._channels.values(), self._open_unverified, lambda: self.request_timeout
+        )
+        self.address_finder = AddressFinder(
+            peer_id, network, directory, admission, self.get_channel, lambda: self.request_timeout
         )
         self.serve(Probe, serve_probe)
         self.serve(GetLossCount, self.black_holes.serve_loss_count)
@@ -308,24 +312,14 @@ class Messenger:
         """Dial peer_id, by default at its roster address, and close. Raises OSError. The caller applies a timeout."""
         (await self._open_unverified(peer_id, has_small_packets=False, address=address)).close()
 
-    async def send_recovery(self, peer_id: int, address: str) -> None:
-        """Dial a removed peer, so that the admission sends it the recovery. Raises OSError, and has no timeout."""
-        self.get_channel(await self._network.connect(peer_id, address, False))
-
-    def _get_address(self, peer_id: int) -> str:
-        """Raises ConnectionError."""
-        if (address := self._directory.get_address(peer_id)) is None:
-            raise ConnectionError(f"peer {peer_id} is not enrolled")
-        if not self._directory.is_dialable(peer_id):
-            raise ConnectionError(f"peer {peer_id} is in an outbound-only site")
-        return address
-
     async def _open_unverified(self, peer_id: int, has_small_packets: bool, address: str = "") -> Channel:
-        address = address or self._get_address(peer_id)
         try:
-            channel = self.get_channel(await self._network.connect(peer_id, address, has_small_packets))
+            with nullcontext(address) if address else self.address_finder.use_address(peer_id) as address:
+                channel = self.get_channel(await self._network.connect(peer_id, address, has_small_packets))
         except WrongPeerError as error:
             self.admission.record_unknown_peer(error.peer_id)
+            # A later roster may have given address to that peer, which may be unable to dial this one.
+            self._tasks.spawn(self.address_finder.contact_address(address))
             raise
         if not self.admission.check_channel(channel):
             raise ConnectionError(f"the roster does not accept the certificate of peer {peer_id}")
@@ -334,8 +328,9 @@ class Messenger:
     async def is_listening(self, peer_id: int, timeout: float) -> bool:
         """Return whether something listens at the address of peer_id. This costs neither end a handshake."""
         try:
-            async with asyncio.timeout(timeout):
-                await self._network.probe_port(peer_id, self._get_address(peer_id))
+            with self.address_finder.use_address(peer_id) as address:
+                async with asyncio.timeout(timeout):
+                    await self._network.probe_port(peer_id, address)
         except OSError:
             return False
         return True

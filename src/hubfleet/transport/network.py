@@ -81,8 +81,8 @@ class Network(Protocol):
     async def listen(self, handler: FrameHandler) -> None:
         """Start accepting connections. Called once, before any connect."""
 
-    async def connect(self, peer_id: int, address: str, has_small_packets: bool = False) -> Connection:
-        """Dial address (host:port) and require the certificate of peer_id.
+    async def connect(self, peer_id: int | None, address: str, has_small_packets: bool = False) -> Connection:
+        """Dial address (host:port) and require the certificate of peer_id, or with None, any of this fleet.
 
         With has_small_packets, both ends send packets that fit the smallest MTU.
         Raises OSError on failure, such as WrongPeerError. The caller applies a timeout by cancellation.

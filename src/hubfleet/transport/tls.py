@@ -127,7 +127,7 @@ class TlsNetwork:
             self.close()
             raise ConfigurationError(f"cannot listen on {self._listen_address}: {error}") from error
 
-    async def connect(self, peer_id: int, address: str, has_small_packets: bool = False) -> Connection:
+    async def connect(self, peer_id: int | None, address: str, has_small_packets: bool = False) -> Connection:
         """Resume the handshake of a dial that has just timed out: behind a full queue, a new one would too."""
         key, start_time = (address, has_small_packets), self._loop.time()
         tls_socket = retained = self._retained.pop(key, None)
@@ -137,7 +137,7 @@ class TlsNetwork:
         )
         try:
             identity = await self._authenticate(tls_socket)
-            if identity.peer_id != peer_id:
+            if peer_id not in (None, identity.peer_id):
                 raise WrongPeerError(
                     f"{address} has the certificate of peer {identity.peer_id}, not {peer_id}",
                     identity.peer_id,
