@@ -38,6 +38,7 @@ from hubfleet.service.limits import limit_blas_threads, raise_file_limit, trim_h
 from hubfleet.service.logs import configure_logging
 from hubfleet.service.memory import measure_memory_limit
 from hubfleet.service.releases import LocalInstallation
+from hubfleet.service.seeds import SeedFile
 from hubfleet.service.signals import StopFlag, run_until_signal
 from hubfleet.service.trainer_check import check_trainer
 from hubfleet.service.update_tracker import UpdateTracker
@@ -213,6 +214,7 @@ async def _serve_peer(
             context.messenger.accept_connection
         )  # Without a store, it would drop the greeting.
         network.on_accept = lambda connection: switch.is_store_newer or accept_connection(connection)
+        peer.components.links.fallback.read_seed_addresses = SeedFile(directory, disk).read_addresses
         certificates = CertificateService(context, directory, keyring, network)
         create_runner = None
         if trainer_spec is not None:
