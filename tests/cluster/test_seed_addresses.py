@@ -22,5 +22,8 @@ def test_running_peers_connect_through_a_seed_after_every_address_has_changed(tm
             (fleet.get_peer_directory(name) / "seeds").write_text(new_addresses["a-1"])
 
         fleet.wait_until_voting(*names)
-        fleet.run_script(f"hubfleet members update a-1 --address {new_addresses['a-1']}", HUBFLEET_PEER_DIRECTORY=str(fleet.get_peer_directory("b-1")))
+        fleet.run_script(
+            f"hubfleet members update a-1 --address {new_addresses['a-1']}",
+            HUBFLEET_PEER_DIRECTORY=str(fleet.get_peer_directory("b-1")),
+        )
         assert f"peer a-1 answers at {new_addresses['a-1']}" in (tmp_path / "b-1.log").read_text()
