@@ -7,7 +7,7 @@ from contextlib import suppress
 
 from hubfleet.aggregation.vector_store import UPDATE_DIRECTORY
 from hubfleet.components import PeerComponents
-from hubfleet.dissemination.latest_model import LATEST_MODEL_PATH
+from hubfleet.dissemination.latest_model import LATEST_MODEL_PATH, finish_write
 from hubfleet.ledger.genesis import UNUSED_MARKER
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Commit
@@ -160,6 +160,7 @@ async def _prepare_files(components: PeerComponents, read_initial_model: Callabl
             disk.remove(UNUSED_MARKER)
         if is_unused:  # Store version 2 published round 0 before the first quorum read.
             disk.remove(LATEST_MODEL_PATH)
+        finish_write(disk)
 
     await disk.run(remove_unused_files)
     await components.store.remove_partial_files()
