@@ -9,7 +9,7 @@ import typer
 
 from hubfleet.api.admin_client import AdminClient
 from hubfleet.cli.changes import POLL_SECONDS, ChangeCommand
-from hubfleet.cli.common import print_json, print_warning
+from hubfleet.cli.common import escape_text, print_json, print_warning
 from hubfleet.cli.init import StatisticsOption, print_kinds, read_model_file
 from hubfleet.cli.option_groups import expand_option_groups
 from hubfleet.cli.roster_warnings import iterate_warnings
@@ -18,6 +18,7 @@ from hubfleet.ledger.replacement import ModelFormat, Replacement
 from hubfleet.model.files import decode_file, validate_model
 from hubfleet.model.header import extract_header, is_float_dtype
 from hubfleet.model.kinds import read_declaration, resolve_kinds
+from hubfleet.runtime.text import format_list
 
 
 @expand_option_groups
@@ -39,11 +40,25 @@ def set_model(
     ledger = command.ledger
     current = ledger.find_model_format(genesis)
     if source_round is None:
-        model_format = _resolve_format(model, statistics or [], current)
+        validate_model(model)
+        rounds = reversed((0, *ledger.roster.replacement_rounds))
+        formats = ((number, ledger.find_model_format(genesis, number)) for number in rounds)
+        header = extract_header(model)
+        format_round, earlier = next((item for item in formats if item[1].header == header), (None, None))
+        model_format = _resolve_format(model, statistics or [], current, earlier)
     else:
-        model_format = ledger.find_model_format(genesis, source_round)
+        format_round, earlier = (
+            source_round,
+            (model_format := ledger.find_model_format(genesis, source_round)),
+        )
     layout, sha256 = model_format.create_layout(), hashlib.sha256(model).digest()
-    replacement = Replacement(sha256, len(model), model_format, source_round)
+    stored_format = format_round if format_round is not None and model_format == earlier else model_format
+    replacement = Replacement(sha256, len(model), stored_format, source_round)
+    if path and (dropped := _list_dropped_statistics(model, current, model_format)):
+        print_warning(
+            f"these tensors were statistics, and become parameters: {escape_text(format_list(dropped))}; "
+            "to keep them, repeat the command with --statistics"
+        )
     round_number = command.commit_change(model=model, replacement=replacement)
     if model_format != current:
         _wait_for_restart(client, command.timeout)
@@ -75,11 +90,28 @@ def _wait_for_restart(client: AdminClient, timeout: float) -> None:
             time.sleep(POLL_SECONDS)
 
 
-def _resolve_format(model: bytes, patterns: list[str], current: ModelFormat) -> ModelFormat:
-    """A file that declares no statistics keeps those of current, since its tensors may be an edited export."""
-    validate_model(model)
+def _select_float_tensors(model: bytes, names: frozenset[str]) -> set[str]:
+    return {
+        name for name, tensor in decode_file(model).items() if name in names and is_float_dtype(tensor.dtype)
+    }
+
+
+def _list_dropped_statistics(model: bytes, current: ModelFormat, new: ModelFormat) -> list[str]:
+    return sorted(
+        _select_float_tensors(model, current.create_layout().statistics - new.create_layout().statistics)
+    )
+
+
+def _resolve_format(
+    model: bytes, patterns: list[str], current: ModelFormat, earlier: ModelFormat | None
+) -> ModelFormat:
+    """A file that declares no statistics keeps those of current, since its tensors may be an edited export.
+
+    earlier is the latest format with the header of model. That header lacks what --statistics has added to it.
+    """
     kinds = resolve_kinds(model, patterns)
+    if earlier:
+        kinds = kinds.extend_statistics(earlier.create_layout().statistics)
     if read_declaration(model).statistics is None:
-        float_names = {name for name, tensor in decode_file(model).items() if is_float_dtype(tensor.dtype)}
-        kinds = kinds.extend_statistics(current.create_layout().statistics & float_names)
+        kinds = kinds.extend_statistics(_select_float_tensors(model, current.create_layout().statistics))
     return ModelFormat(extract_header(model), kinds.statistics, kinds.ties)

@@ -5,7 +5,7 @@ from pathlib import Path
 from hubfleet.cli.common import JsonOption, PeerDirectoryOption, print_json, print_table
 from hubfleet.consensus.state import CHANGES_PATH
 from hubfleet.ledger.change import CommittedChange
-from hubfleet.ledger.ledger import Ledger
+from hubfleet.ledger.ledger import Ledger, resolve_model_format
 from hubfleet.ledger.replacement import ModelFormat
 from hubfleet.model.header import parse_header
 from hubfleet.provisioning.peer_directory import PeerDirectory
@@ -15,8 +15,7 @@ from hubfleet.storage.durable import decode_with_checksum
 def _read_model_format(directory: PeerDirectory) -> ModelFormat:
     genesis, path = directory.read_genesis(), directory.data_path / CHANGES_PATH
     changes = decode_with_checksum(path.read_bytes(), tuple[CommittedChange, ...]) if path.exists() else ()
-    replacement = next(filter(None, (entry.signed.decode().replacement for entry in reversed(changes))), None)
-    return replacement.format if replacement else Ledger.from_genesis(genesis).find_model_format(genesis)
+    return resolve_model_format(genesis, changes or Ledger.from_genesis(genesis).changes)
 
 
 def list_tensors(peer_directory: PeerDirectoryOption = Path(), as_json: JsonOption = False) -> None:

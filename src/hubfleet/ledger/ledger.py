@@ -42,7 +42,19 @@ from hubfleet.ledger.staleness import compute_statistics_age
 from hubfleet.ledger.unchanged_rounds import UnchangedRounds
 from hubfleet.runtime.buffers import DIGEST_SIZE, compute_digest
 
-__all__ = ["Ledger", "Snapshot", "StoredCommit"]
+__all__ = ["Ledger", "Snapshot", "StoredCommit", "resolve_model_format"]
+
+
+def resolve_model_format(
+    genesis: Genesis, changes: Sequence[CommittedChange], round_number: float = math.inf
+) -> ModelFormat:
+    """Return the format of round_number. changes must have every replacement up to that round, in their order."""
+    for entry in reversed(changes):
+        if entry.round <= round_number and (replacement := entry.signed.decode().replacement):
+            if isinstance(replacement.format, ModelFormat):
+                return replacement.format
+            round_number = replacement.format
+    return ModelFormat(genesis.model_header, genesis.statistics, genesis.ties)
 
 
 @dataclass(frozen=True)
@@ -188,10 +200,12 @@ class Ledger:
 
     def find_model_format(self, genesis: Genesis, round_number: float = math.inf) -> ModelFormat:
         """Return the format of the model of round_number, by default of the latest."""
-        last_round = max((item for item in self.roster.replacement_rounds if item <= round_number), default=0)
-        if replacement := self.find_replacement(last_round):
-            return replacement.format
-        return ModelFormat(genesis.model_header, genesis.statistics, genesis.ties)
+        entries = [self.changes[self.roster.get_version(number)] for number in self.roster.replacement_rounds]
+        return resolve_model_format(genesis, entries, round_number)
+
+    def is_resumed_after(self, round_number: int) -> bool:
+        later_changes = self.changes[self.roster.get_version(round_number + 1) :]
+        return any(entry.signed.decode().is_paused is False for entry in later_changes)
 
     @cached_property
     def expiries(self) -> tuple[Expiry, ...]:

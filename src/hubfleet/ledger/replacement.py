@@ -21,6 +21,7 @@ class ModelFormat(msgspec.Struct, frozen=True):
 class Replacement(msgspec.Struct, frozen=True):
     sha256: bytes
     size: int
-    format: ModelFormat
+    format: ModelFormat | int
+    """The format, or an earlier round that has it, since a header can exceed the size of a change."""
     source_round: int | None = None
     """The earlier round with this model, or None for a file."""

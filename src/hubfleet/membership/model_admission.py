@@ -19,8 +19,10 @@ async def check_replacement(
 ) -> None:
     """Raise ChangeRefusedError unless the model fits. One that is no larger than the current is not checked."""
     context, current = components.context, components.layout
+    if isinstance(model_format := replacement.format, int):
+        model_format = context.ledger.find_model_format(context.genesis, model_format)
     try:
-        layout = replacement.format.create_layout()
+        layout = model_format.create_layout()
     except ValueError as error:
         raise ChangeRefusedError(f"the format of the model is invalid: {error}") from None
     is_larger = layout.model_size > current.model_size or layout.vector_size > current.vector_size

@@ -614,7 +614,9 @@ class Peer:
         )
         barrier = self.components.batch_barrier
         interval = barrier.estimate_training_interval(pending_rounds)
-        if is_submitted or interval == math.inf or context.roster.is_paused:
+        # The ledger has the round of a resume before this peer holds it, and base_round is then outdated.
+        is_paused = context.roster.is_paused or context.ledger.is_resumed_after(base_round)
+        if is_submitted or interval == math.inf or is_paused:
             return math.inf
         if (delay := self.schedule.start_time + interval - get_time()) > 0:
             return delay

@@ -142,8 +142,7 @@ class RecoveryDraft:
             )
         model, replacement = self.recovery_status.model, None
         if plan.model_round is not None and plan.model_round < parent.roster.last_replacement_round:
-            model_format = parent.find_model_format(self.recovery_status.genesis, plan.model_round)
-            replacement = Replacement(model.sha256, model.size, model_format, plan.model_round)
+            replacement = Replacement(model.sha256, model.size, plan.model_round, plan.model_round)
         change = sign_change(
             parent.roster,
             parent.round,
