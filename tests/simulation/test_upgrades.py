@@ -152,6 +152,20 @@ def test_decision_switches_nobody_and_the_fleet_follows_a_box_that_a_removed_one
         simulation.wait_for_round(simulation.history.latest_round + 2, [*members, lagging])
 
 
+@pytest.mark.xfail(
+    strict=True, raises=Violation, reason="an earlier release has signed the order before any commit"
+)
+def test_order_without_a_decision_switches_no_box_that_lacks_the_removal():
+    with Simulation(CONFIG) as simulation:
+        stage_release(simulation)
+        *members, lagging, thief = simulation.hosts
+        simulation.partition([lagging], [*members, thief])
+        commit_change(simulation, removed=[thief])
+        send_proof(simulation, thief, lagging, sign_order(RELEASE, 0, sign_as_admin))
+        simulation.run_for(30)
+        assert lagging.installation.running == FIRST_RELEASE
+
+
 def test_box_follows_after_every_peer_that_it_knows_of_has_renewed_its_key():
     with Simulation(CONFIG) as simulation:
         upgrades = stage_release(simulation)
