@@ -39,6 +39,8 @@ class Host(Machine):
         self.has_had_hardware_fault = False
         self.has_lacked_space = False
         """Whether the disk has ever been full or limited."""
+        self.has_lacked_space_for_symbols = False
+        """Whether an fsync under symbols/ has failed with ENOSPC or EDQUOT."""
         self.releasable_round_count = 0
         """The highest pruned_round_count that was signed when an fsync failed with ENOSPC or EDQUOT."""
         self._misreads_files = False
@@ -134,6 +136,7 @@ class Host(Machine):
         return fault
 
     def _record_space_error(self, path: str) -> None:
+        self.has_lacked_space_for_symbols |= path.startswith("symbols")
         for version in self._fleet.membership.list_possible_versions():
             self.releasable_round_count = max(self.releasable_round_count, version.pruned_round_count)
 

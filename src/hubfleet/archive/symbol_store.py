@@ -2,7 +2,8 @@
 
 A round with a model has a file of its own. Once the model is pruned or has expired, the symbols of the record move
 into a *segment*, one file for SEGMENT_ROUND_COUNT consecutive rounds, since a block and an inode for each round would
-fill the disk of a fleet that keeps few models. The round's file is deleted only after its segment is durable.
+fill the disk of a fleet that keeps few models. The round's file is deleted only after its segment is durable, unless
+the segment needs its space.
 """
 
 import asyncio
@@ -19,6 +20,7 @@ from hubfleet.archive.symbol_file import SYMBOL_DIRECTORY, SymbolFile, decode_fi
 from hubfleet.context import PeerContext
 from hubfleet.errors import ConfigurationError
 from hubfleet.runtime.buffers import Buffer
+from hubfleet.storage.disk import is_out_of_space
 from hubfleet.storage.durable import (
     CorruptionError,
     clean_directory,
@@ -268,8 +270,17 @@ class SymbolStore:
                 if not is_damage(error):
                     raise
                 logger.warning("cannot read the symbols of round %d: %s", number, error)
-        await self.save_record_symbols(segment, files)
-        await self._remove_files(counts)
+        remaining = list(counts)
+        while True:
+            try:
+                await self.save_record_symbols(segment, files)
+                break
+            except OSError as error:
+                if not (remaining and is_out_of_space(error)):
+                    raise
+            # These files may be all that a full disk can delete. files has their symbols for the next attempt.
+            await self._remove_files([remaining.pop(0)])
+        await self._remove_files(remaining)
 
     async def _remove_files(self, counts: Collection[tuple[int, int]]) -> None:
         """counts has the round and the symbol count of each file. Raises OSError."""
