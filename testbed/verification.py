@@ -50,6 +50,7 @@ def verify_rounds(
     Only with the precision "compact" may a record have error bounds. A tensor without one must be exact.
     """
     settled_keys: set[tuple[str, int]] = set()
+    unchanged_rounds: list[int] = []
     results = []
     previous_weights = _read_weights(views[0], read_model)
     for parent, view in itertools.pairwise(views):
@@ -59,6 +60,15 @@ def verify_rounds(
             if (update.peer, update.base_round) in settled_keys:
                 raise VerificationError(f"round {view.round} repeats update {update.update_id}")
             settled_keys.add((update.peer, update.base_round))
+            # The rounds up to views[0] may be unchanged too, and the peers of an older checkout count none.
+            max_count = max(0, views[0].round - update.base_round)
+            max_count += sum(number > update.base_round for number in unchanged_rounds)
+            if not 0 <= (count := update.unchanged_round_count) <= max_count:
+                raise VerificationError(
+                    f"update {update.update_id} has unchanged_round_count {count}, expected 0 to {max_count}"
+                )
+        if not view.updates and view.model_hash == parent.model_hash:
+            unchanged_rounds.append(view.round)
         weights = _read_weights(view, read_model)
         if view.precision not in ("exact", precision) or (view.error_bounds and view.precision == "exact"):
             raise VerificationError(

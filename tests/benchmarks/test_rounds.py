@@ -64,6 +64,13 @@ def create_round_event(time, round_number, model_hash=""):
     return RoundEvent(time, round_number, model_hash, 0, 0, 0, 0)
 
 
+def test_verification_recomputes_the_unchanged_round_count():
+    update = msgspec.structs.replace(create_update("a", 1, 2), unchanged_round_count=1)
+
+    with pytest.raises(VerificationError, match="unchanged_round_count 1, expected 0 to 0"):
+        verify_rounds(*create_history([update], [update]), SEED)
+
+
 def test_verification_recomputes_the_clip_factor_of_max_update_norm():
     update = create_update("a", 1, 2)
     _, read_model = create_history([update], [update])

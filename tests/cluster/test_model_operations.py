@@ -87,6 +87,7 @@ def measure_error(client, round_number):
 def check_history(client, updates, models_by_round, last_round):
     """Check every model against the formula or models_by_round, and return the round of each included update."""
     included_rounds, weights, first_base_round = {}, read_weights(client, 0), 0
+    changed_rounds, model_hash = [], client.get_round(0).model_hash
     for number in range(1, last_round + 1):
         view, expected = client.get_round(number), {key: item.astype(float) for key, item in weights.items()}
         assert (view.is_replaced, view.rejected) == (number in models_by_round, [])
@@ -97,11 +98,13 @@ def check_history(client, updates, models_by_round, last_round):
             assert included_rounds.setdefault(item.update_id, number) == number
             assert (item.base_round, item.sample_count) == (update.base_round, update.sample_count)
             assert update.base_round >= first_base_round
-            staleness = number - 1 - update.base_round - item.unchanged_round_count
+            staleness = sum(changed_round > update.base_round for changed_round in changed_rounds)
             weight = item.clip_factor * update.sample_count / math.sqrt(1 + staleness)
             for key, values in update.delta.items():
                 expected[key] += weight * values / sum(other.sample_count for other in view.updates)
-        weights = read_weights(client, number)
+        if view.updates or view.model_hash != model_hash:
+            changed_rounds.append(number)
+        weights, model_hash = read_weights(client, number), view.model_hash
         assert weights.keys() == expected.keys()
         for key, values in expected.items():
             np.testing.assert_allclose(weights[key], values, rtol=1e-6, atol=1e-6, err_msg=str(view))
