@@ -202,7 +202,9 @@ def test_replacement_waits_for_the_refresh_once_earlier_ones_have_used_up_the_ma
             simulation.wait_for_round(simulation.history.latest_round + 2, simulation.hosts)
         request = submit_change(simulation, via, removed=simulation.hosts[1:2], added_count=1)
         simulation.run_for(2 * SETTINGS.round_period)
-        assert request.round is None and "erasure-code symbols" in request.waiting_for
+        # The description has no detail while the first count of a new round is in progress.
+        simulation.run_until(lambda: "erasure-code symbols" in request.waiting_for, 2, "the description")
+        assert request.round is None
 
         resume_time = simulation.now
         simulation.run_until(lambda: request.round, 120, "the replacement")
