@@ -7,7 +7,9 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 
 - [`model set --file` through a slow box stopped all commits](model-set-stopped-all-commits.md)
 - [A coordinator without space for vectors stayed a hub](full-coordinator-stayed-a-hub.md)
+- [A crash left `model.json` describing another model](stale-description-after-a-crash.md)
 - [A dropped `model set` could commit its model under another round's updates](dropped-replacement-committed-under-other-updates.md)
+- [A fleet with a model header above 2 MiB could not roll back](rollback-with-a-large-header.md)
 - [A late failover closed the round before the resend](late-failover-closed-too-soon.md)
 - [A model above the boxes' memory stopped the fleet for good](model-above-the-memory-stopped-the-fleet.md)
 - [A peer with a slow uplink replaced a lost hub](slow-peer-as-replacement.md)
@@ -114,6 +116,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 
 ## Transport and slow links
 
+- [`members replace` wrote a directory that listened on a former address](replacement-with-a-former-address.md)
 - [A black hole on a long path is detected late (open)](late-black-hole-detection.md)
 - [A black hole on a virtual link was not detected](offloaded-control-burst.md)
 - [A cancelled task continues if a request fails at the same time](lost-cancellation.md)
@@ -125,6 +128,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A short outage multiplied a slow site's uploads](outage-multiplied-uploads.md)
 - [A short pause of a relay made a slow site upload up to three vectors](paused-relay-tripled-an-upload.md)
 - [A slow site sent an update twice, or left its uplink idle](one-batch-on-a-slow-uplink.md)
+- [A wrong address for the last dialable box stranded the fleet](wrong-last-address.md)
 - [An upload that kept progressing timed out and restarted](upload-timed-out-while-progressing.md)
 - [An uploaded batch missed round after round](uploaded-batch-missed-rounds.md)
 - [Control traffic](control-traffic.md)
@@ -169,6 +173,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 
 ## Disks
 
+- [A disk without free space kept the symbols of expired models](full-disk-kept-expired-symbols.md)
 - [A failed deletion of a vector was never retried](failed-unlink.md)
 - [A failed rewrite destroyed an update of store version 2](eviction-before-a-rewrite.md)
 - [A majority that could not store a model counted as a quorum](unwritable-rounds-counted-as-quorum.md)
@@ -196,6 +201,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 
 ## Arithmetic and update limits
 
+- [`model set --file` with the fleet's own export dropped statistics](export-dropped-added-statistics.md)
 - [A catch-up downloaded a delta of up to 8 models](catch-up-with-narrow-dtypes.md)
 - [A delta of -0.0 stopped training](negative-zero-stopped-training.md)
 - [A fixed bound on updates](max-update-norm.md)
@@ -243,9 +249,11 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A recovery went back behind a survivor's stored rounds](recovery-behind-stored-rounds.md)
 - [A recovery's round was reported before it had 3 copies](recovery-round-without-three-copies.md)
 - [A reused peer id hid the other branch](reused-id-hid-the-other-branch.md)
+- [A round had no voters after the undo of a recovery](kept-proposal-without-voters.md)
 - [A survivor from an older release never adopted the recovery](recovery-with-a-migrated-survivor.md)
 - [A wiped survivor accepted a delta for an abandoned round](delta-on-a-wiped-survivor.md)
 - [After a recovery on a full archive, the last rounds kept one copy](recovery-on-a-full-archive-left-one-copy.md)
+- [An outbound-only site kept its own history for 10 minutes after its recovery was undone](undone-recovery-behind-nat.md)
 - [An unfinished recovery spread an uncommitted round](unfinished-recovery-spread-a-vote.md)
 - [An update for an abandoned round was committed after a recovery](recovery-kept-an-abandoned-update.md)
 - [Joined new peers of a recovery waited for a survivor after a restart](joined-peers-waited-for-a-survivor.md)
@@ -333,6 +341,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Accepted settings crashed or stopped the fleet](settings-that-stop-the-fleet.md)
 - [After a refused removal, new rounds stayed in one site](refused-removal-stopped-archiving.md)
 - [After a restart, a leaving peer confirmed a hand-over copy to its owner](hand-over-copy-after-a-restart.md)
+- [An outbound-only site never rejoined after its dialable members were replaced](replaced-dialable-members.md)
 - [Changing the roster](membership.md)
 - [`cluster up` resumed the members of round 0](launcher-resumed-old-roster.md)
 - [Credentials: revocation, renewal and the authorship of updates](credentials.md)
@@ -382,6 +391,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A parameter was declared as a statistic](parameter-declared-as-a-statistic.md)
 - [A restart subtracted a LoRA adapter from the frozen backbone](mode-change-altered-a-backbone.md)
 - [A wrapped Flower strategy lost round 0 and its config](flower-wrapped-strategy.md)
+- [After `resume`, every box trained on the last paused round](training-on-a-paused-round.md)
 - [Flower apps](flower-apps.md)
 - [A NaN metric ended the documented loop](nan-metric-ended-the-loop.md)
 - [A peer in an unusual environment](process-environment.md)
@@ -422,6 +432,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 
 ## Monitoring and commands
 
+- [`audit` compared a peer that was ahead of its source with nobody](audit-of-a-peer-that-is-ahead.md)
 - [A DNS timeout dropped the cached address](timeout-as-unknown-name.md)
 - [A failing directory fsync blocked a start without a clear error](start-without-a-named-error.md)
 - [A full stderr interrupted the commands](full-stderr-interrupted-commands.md)
