@@ -12,6 +12,7 @@ from promise_check.feature_scenarios import (
     destruction,
     disks,
     forks,
+    live_upgrade,
     monitoring,
     nat,
     odd_training,
@@ -46,6 +47,21 @@ SCENARIOS = {
         upgrade_history.run_upgrade_with_history,
         Settings((4, 4, 3, 2), starts_on_old_release=True),
     ),
+    **{
+        f"live_upgrade_{name}{suffix}": (
+            partial(live_upgrade.run_live_upgrade, has_voted_change=bool(suffix)),
+            create_recovery_settings(
+                (4, 3, 2, 2, 1),
+                precision=name,
+                has_controls=True,
+                has_trainers=True,
+                starts_on_old_release=True,
+                is_started_by_scenario=True,
+            ),
+        )
+        for name in precision.PRECISIONS
+        for suffix in ("", "_vote")
+    },
     "fleet_upgrades": (upgrades.run_fleet_upgrades, Settings((4, 4, 2, 2), has_trainers=True)),
     "upgrade_faults": (
         upgrade_faults.run_upgrade_faults,

@@ -51,6 +51,7 @@ class Fleet:
         self.sites = settings.assign_sites()
         self.members = list(self.sites)
         self.old_release_peers = set(self.members if settings.starts_on_old_release else [])
+        self.has_old_operator = settings.starts_on_old_release
         self.stopped, self.paused, self.impaired = set(self.members), set(), set()
         self.intact, self.cut_off = set(), set()  # As last recorded.
         self.blocked_host_pairs: set[tuple[str, str]] = set()
@@ -73,8 +74,8 @@ class Fleet:
         return self.sites[peer] if self.settings.is_large else peer
 
     def get_command(self, peer: str) -> list[str]:
-        """Return the operator's command. It is that of `--old-source` until `peer` is upgraded."""
-        is_old = self.settings.starts_on_old_release and peer in self.old_release_peers
+        """Return the operator's command. It is that of `--old-source` until `peer` or the operator is upgraded."""
+        is_old = self.has_old_operator and peer in self.old_release_peers
         return self.old_command if is_old else self.command
 
     def get_peer_directory(self, peer: str) -> Path:
@@ -213,14 +214,16 @@ class Fleet:
         )
         return json.loads(output.splitlines()[-1])
 
-    async def start_command(self, peer: str, *arguments: str) -> asyncio.subprocess.Process:
+    async def start_command(
+        self, peer: str, *arguments: str, stderr: int = subprocess.PIPE
+    ) -> asyncio.subprocess.Process:
         return await asyncio.create_subprocess_exec(
             *self.get_command(peer),
             *arguments,
             f"--peer-directory={self.get_peer_directory(peer)}",
             "--json",
             stdout=subprocess.PIPE,
-            stderr=subprocess.PIPE,
+            stderr=stderr,
             env={**os.environ, "HUBFLEET_ADMIN_DIRECTORY": str(self.directory / "fleet" / "admin")},
         )
 

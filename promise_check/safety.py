@@ -245,7 +245,8 @@ def _list_unchanged_round_counts(history: History, update: dict) -> range:
             unknown_count += 1
         elif not rounds[number]["updates"]:
             known_count += rounds[number]["model_hash"] == rounds[number - 1]["model_hash"]
-    return range(0 if history.events["upgrade"] else known_count, known_count + unknown_count + 1)
+    is_old = any(update["base_round"] <= event["round"] for event in history.events["upgrade"])
+    return range(0 if is_old else known_count, known_count + unknown_count + 1)
 
 
 def check_answers(history: History) -> Iterator[str]:

@@ -50,28 +50,31 @@ class Operator:
         await wait_until(list_rounds, 120)
         return self.random.choice(list_rounds())
 
+    def record_control(self, number: int, **fields: object) -> None:
+        self.events.append({"round": number, **fields})
+        self.fleet.recorder.append("control", **self.events[-1])
+
     async def _commit(self, *arguments: str, **fields: object) -> None:
         if (number := (await self.fleet.run_command(*arguments))["round"]) is not None:
-            self.events.append({"round": number, **fields})
-            self.fleet.recorder.append("control", **self.events[-1])
+            self.record_control(number, **fields)
             await wait_until(lambda: self.fleet.auditor.verified_round >= number, 60)
 
     async def pin_round(self, *options: str) -> None:
         number = await self._choose_round()
         await self._commit("model", "pin", str(number), *options, pins={ALL_SITES: number})
 
-    async def pin_site(self) -> None:
-        number, site = await self._choose_round(), self.random.choice(SMALL_SITES)
+    async def pin_site(self, site: str | None = None, *options: str) -> None:
+        number, site = await self._choose_round(), site or self.random.choice(SMALL_SITES)
         await self._commit(
-            "model", "pin", str(number), f"--site={site}", pins=self.controls.pins | {site: number}
+            "model", "pin", str(number), f"--site={site}", *options, pins=self.controls.pins | {site: number}
         )
 
     async def unpin_rounds(self) -> None:
         await self._commit("model", "unpin", pins={})
 
     async def set_config(self, *options: str) -> None:
-        value = len(self.events)
-        await self._commit("config", "set", f"epochs={value}", *options, config={"epochs": value})
+        config = self.controls.config | {"epochs": len(self.events)}
+        await self._commit("config", "set", f"epochs={config['epochs']}", *options, config=config)
 
     async def set_pause(self, is_paused: bool = True) -> None:
         await self._commit("pause" if is_paused else "resume", is_paused=is_paused)
@@ -248,7 +251,10 @@ async def run_with_undetected_damage(fleet: Fleet, operator: Operator) -> None:
 
 async def run_with_recovery(fleet: Fleet, operator: Operator) -> None:
     await operator.run_commands(3)
-    victims = sorted(extend_sample(fleet, [], len(fleet.members) // 2))
+    await recover_lost_stores(fleet, operator, sorted(extend_sample(fleet, [], len(fleet.members) // 2)))
+
+
+async def recover_lost_stores(fleet: Fleet, operator: Operator, victims: list[str]) -> None:
     await faults.kill_peers(fleet, victims)
     for peer in victims:
         faults.wipe_disk(fleet, peer)

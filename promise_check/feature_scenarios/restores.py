@@ -180,6 +180,7 @@ async def run_upgrade(fleet: Fleet) -> None:
     await faults.kill_peers(fleet, cut_peers)
     await faults.kill_peers(fleet, fleet.list_other_members(cut_peers), signal.SIGTERM)
     require_condition(faults.list_update_ids(fleet, fleet.members), "no update is pending at the upgrade")
+    fleet.recorder.append("upgrade", round=fleet.clients.latest_round + 1)
     late_peer, upgraded_peer = extend_sample(fleet, [], 2)
     fleet.old_release_peers = {late_peer}
     fleet.network.remove_rules()

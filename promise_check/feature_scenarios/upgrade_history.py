@@ -95,6 +95,7 @@ async def run_upgrade_with_history(fleet: Fleet) -> None:
     await faults.kill_peers(fleet, fleet.members, signal.SIGTERM)
     require_condition(pending_ids := list_pending_ids(set(fleet.members)), "no update is pending")
     old_round_count = clients.latest_round + 1
+    fleet.recorder.append("upgrade", round=old_round_count)
     fleet.old_release_peers.clear()
     clients.sends_base_record_hash = True
     await asyncio.gather(*(interrupt_migration(fleet, peer) for peer in fleet.members[::2]))

@@ -3,6 +3,7 @@
 import asyncio
 import fcntl
 import os
+from collections.abc import Callable
 from pathlib import Path
 
 from promise_check import faults
@@ -57,6 +58,21 @@ async def cut_power_during_switch(fleet: Fleet, version: str) -> None:
     await fleet.wait_for_progress()
 
 
+async def start_held_upgrade(
+    fleet: Fleet, via: str, version: str
+) -> tuple[asyncio.subprocess.Process, Callable]:
+    """Return the command and the function that resumes it.
+
+    A full stderr holds it at its warning of the absent site, which precedes the order.
+    """
+    read_end, write_end = os.pipe()
+    os.write(write_end, bytes(pipe_size := fcntl.fcntl(write_end, fcntl.F_GETPIPE_SZ)))
+    process = await fleet.start_command(via, "upgrade", version, stderr=write_end)
+    is_held = await wait_until(lambda: "pipe_write" in Path(f"/proc/{process.pid}/wchan").read_text(), 120)
+    require_condition(is_held, "the command printed no warning")
+    return process, lambda: os.read(read_end, pipe_size)
+
+
 async def commit_on_one_peer(fleet: Fleet, version: str) -> None:
     """The coordinator's own, slow vote completes a bare quorum after the other voters have died.
 
@@ -69,19 +85,7 @@ async def commit_on_one_peer(fleet: Fleet, version: str) -> None:
     command = stage_everywhere(fleet, version, 2)
     await fleet.run_command("members", "update", f"--round-period={HELD_ROUND_PERIOD}")
     via, *others = fleet.random.sample(sorted(fleet.intact), len(fleet.intact))
-    # A full stderr holds the command at its warning of the absent site, between the decision and the order.
-    read_end, write_end = os.pipe()
-    os.write(write_end, bytes(pipe_size := fcntl.fcntl(write_end, fcntl.F_GETPIPE_SZ)))
-    process = await asyncio.create_subprocess_exec(
-        *fleet.command,
-        "upgrade",
-        version,
-        f"--peer-directory={fleet.get_peer_directory(via)}",
-        f"--admin-directory={fleet.directory / 'fleet' / 'admin'}",
-        stderr=write_end,
-    )
-    is_held = await wait_until(lambda: "pipe_write" in Path(f"/proc/{process.pid}/wchan").read_text(), 120)
-    require_condition(is_held, "the command printed no warning")
+    process, resume_command = await start_held_upgrade(fleet, via, version)
     is_decided = await wait_until(lambda: has_roster(via, DECISION_ROSTER_VERSION), 60)
     require_condition(is_decided, "the decision has not committed")
     await faults.kill_peers(fleet, others[compute_quorum_size(len(fleet.members)) - 1 :])
@@ -95,7 +99,7 @@ async def commit_on_one_peer(fleet: Fleet, version: str) -> None:
         return b"upgrade" in (fleet.get_data_directory(peer) / "state").read_bytes()
 
     async with faults.delay_fsyncs(fleet, [coordinator], 2):
-        os.read(read_end, pipe_size)
+        resume_command()
         require_condition(await wait_until(lambda: all(map(has_voted, voters)), 60), "a vote is missing")
         await asyncio.sleep(fleet.settings.heartbeat_interval / 2)  # The votes travel to the coordinator.
         await faults.kill_peers(fleet, voters)
