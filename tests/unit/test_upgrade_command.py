@@ -1,5 +1,6 @@
 """When `hubfleet upgrade` refuses, and when it signs its order."""
 
+from contextlib import nullcontext
 from unittest.mock import Mock
 
 import pytest
@@ -86,3 +87,13 @@ def test_repeated_command_completes_a_decided_upgrade():
     assert [(decode_release(step), len(step)) for step in steps] == [
         (Release(1, 1, 0), size) for size in (6, 78)
     ]
+
+
+@pytest.mark.parametrize("first_release", ["1.0.0", "1.1.0"])
+def test_only_a_switch_of_the_peer_shows_that_an_unanswered_order_has_committed(first_release):
+    command = create_command(commit_count=1)
+    command.client.get_status.side_effect = lambda: Mock(
+        release="1.1.0" if command.admin.sign.called else first_release
+    )
+    with nullcontext() if first_release == "1.0.0" else pytest.raises(UnavailableError, match="no quorum"):
+        upgrade_fleet.__wrapped__(command, "1.1.0")

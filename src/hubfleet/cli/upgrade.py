@@ -53,10 +53,11 @@ def _commit_order(command: ChangeCommand, release: Release) -> int | None:
     ledger = command.ledger = command.client.get_ledger()
     if all(entry.signed.decode().upgrade != encode_decision(release) for entry in ledger.changes):
         raise ChangeRefusedError("a recovery has abandoned that decision")
+    must_switch = command.client.get_status().release != str(release)
     try:
         return command.commit_change(upgrade=sign_order(release, ledger.epoch.generation, command.admin.sign))
     except UnavailableError:  # The peer may now have formats that this command does not have.
-        if command.client.get_status().release != str(release):
+        if not must_switch or command.client.get_status().release != str(release):
             raise
         return None
 
