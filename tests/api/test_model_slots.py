@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import hashlib
 import socket
 import time
 from unittest import mock
@@ -12,6 +13,7 @@ from aiohttp import web
 from aiohttp.test_utils import TestClient, TestServer
 from prometheus_client import CollectorRegistry
 
+from hubfleet import Client
 from hubfleet.api.routes.core import Routes
 from hubfleet.api.routes.slots import PREEMPTION_SECONDS, RequestSlots
 from hubfleet.api.server import serve_api
@@ -60,6 +62,7 @@ def test_fifth_upload_waits_until_one_of_four_is_acknowledged():
 
         peer = mock.MagicMock(submit_update=submit_update)
         peer.layout.vector_size = 100
+        peer.find_replaced_layout.return_value = None
         application = web.Application()
         application.add_routes(Routes(peer, CollectorRegistry()).list_definitions())
         async with TestClient(TestServer(application)) as client, asyncio.timeout(20):
@@ -159,3 +162,19 @@ def test_two_slow_clients_finish_beside_three_long_transfers(monkeypatch):
             return await asyncio.gather(transfer_with_retries(), transfer_with_retries())
 
     assert asyncio.run(run_script()) == ["done", "done"]
+
+
+def test_model_file_downloads_although_its_config_exceeds_a_header():
+    """The peers of store version 7 accepted any config from sign_change."""
+
+    async def run_script():
+        peer = mock.MagicMock(get_model=mock.AsyncMock(return_value=b"model"))
+        peer.find_record_hash.return_value = bytes(16)
+        peer.get_config.return_value = {"cameras": "x" * 70_000}
+        application = web.Application()
+        application.add_routes(Routes(peer, CollectorRegistry()).list_definitions())
+        async with TestServer(application) as server:
+            client, model_hash = Client(f"127.0.0.1:{server.port}"), hashlib.sha256(b"model").hexdigest()
+            assert await asyncio.to_thread(client.get_model_file, 1, model_hash) == b"model"
+
+    asyncio.run(run_script())

@@ -15,6 +15,8 @@ RECORD_HASH_HEADER = "Hubfleet-Record-Hash"
 """Of a model's response. An update names the value as base_record_hash."""
 CONFIG_HEADER = "Hubfleet-Config"
 """Of a model's response: the config for that base round, as JSON."""
+OMIT_CONFIG_HEADER = "Hubfleet-Omit-Config"
+"""Of a model's request. Store version 7 allowed a config that exceeds a client's limit for CONFIG_HEADER."""
 
 
 class Status(StatusView, frozen=True, kw_only=True):

@@ -22,6 +22,7 @@ from hubfleet.api.formats import FORMATS, check_formats
 from hubfleet.api.monitoring.views import Health
 from hubfleet.api.schema import (
     CONFIG_HEADER,
+    OMIT_CONFIG_HEADER,
     RECORD_HASH_HEADER,
     Acknowledgement,
     ErrorBody,
@@ -274,7 +275,9 @@ class Client:
     def get_model_file(self, round_number: int, model_hash: str | None = None) -> bytes:
         """Return a round's safetensors file, verified against model_hash or else the round's record."""
         expected_hash = model_hash or self.get_round(round_number).model_hash
-        model_file = self._send_request("GET", f"/v1/rounds/{round_number}/model")
+        target = f"/v1/rounds/{round_number}/model"
+        with self._open_response("GET", target, headers={OMIT_CONFIG_HEADER: "1"}) as (response, _):
+            model_file = response.read()
         _verify_model(model_file, round_number, expected_hash)
         return model_file
 
@@ -324,7 +327,12 @@ class Client:
 
     @contextmanager
     def _open_response(
-        self, method: str, target: str, parts: Sequence[Buffer] | None = None, deadline: float = math.inf
+        self,
+        method: str,
+        target: str,
+        parts: Sequence[Buffer] | None = None,
+        deadline: float = math.inf,
+        headers: dict[str, str] | None = None,
     ) -> Iterator[tuple[http.client.HTTPResponse, bool]]:
         """Send parts as the body. Yield a successful response, and whether it comes over loopback."""
         connection = self._create_connection()
@@ -332,14 +340,13 @@ class Client:
         if remaining_seconds < (connection.timeout or math.inf):
             connection.timeout = remaining_seconds
         length_header = {"Content-Length": str(sum(map(len, parts)))} if parts else {}
+        headers = self._headers | length_header | (headers or {})
         try:
             connection.connect()
             is_local = ipaddress.ip_address(connection.sock.getpeername()[0]).is_loopback
             # A peer that refuses a request closes without reading its whole body, and its answer is still readable.
             with suppress(BrokenPipeError, ConnectionResetError):
-                connection.request(
-                    method, target, _slice_parts(parts) if parts else None, self._headers | length_header
-                )
+                connection.request(method, target, _slice_parts(parts) if parts else None, headers)
             with self._get_response(connection) as response:
                 # http.client takes the end of the stream for the end of the header.
                 if response.length is None and not response.chunked and not response.peek(1):

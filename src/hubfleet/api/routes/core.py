@@ -23,6 +23,7 @@ from hubfleet.api.routes.parameters import (
 from hubfleet.api.routes.slots import RequestSlots, Slot, release_tracebacks
 from hubfleet.api.schema import (
     CONFIG_HEADER,
+    OMIT_CONFIG_HEADER,
     RECORD_HASH_HEADER,
     Acknowledgement,
     BadRequestError,
@@ -141,7 +142,8 @@ class Routes:
             model = memoryview(await self._peer.get_model(round_number))
             response = web.StreamResponse(headers={"Content-Type": "application/octet-stream"})
             response.content_length = len(model)
-            response.headers[CONFIG_HEADER] = json.dumps(self._peer.get_config(round_number))
+            if OMIT_CONFIG_HEADER not in request.headers:
+                response.headers[CONFIG_HEADER] = json.dumps(self._peer.get_config(round_number))
             if record_hash := self._peer.find_record_hash(round_number):
                 response.headers[RECORD_HASH_HEADER] = record_hash.hex()
             try:
