@@ -9,7 +9,9 @@ import pytest
 from hubfleet.api.metrics import PeerMetrics
 from hubfleet.api.monitoring.fleet_status import FleetStatusExchange
 from hubfleet.api.monitoring.monitor import FleetMonitor
+from hubfleet.archive.pinned_download import PinnedDownload
 from hubfleet.archive.space import compute_round_bytes
+from hubfleet.errors import UnavailableError
 from hubfleet.ledger.roster import Settings
 from simulator import FleetConfig, Simulation, create_sites
 from tests.simulation.test_membership import commit_change
@@ -457,6 +459,23 @@ def test_peer_is_named_once_it_has_lacked_a_round_for_the_catch_up_limit(monkeyp
                 assert "over 60 s behind: p6" in fleet.fetch_health(observer).problems
         simulation.run_for(SETTLE_SECONDS)
         assert "behind" not in fleet.fetch_health(fleet.hosts[0]).summary
+
+
+def test_peer_is_named_once_it_has_lacked_its_pinned_round_for_the_catch_up_limit():
+    with run_fleet(3, 3, 1) as fleet:
+        simulation, host = fleet.simulation, fleet.hosts[-1]
+        simulation.monitor.checkers.clear()  # They end a run in which a pin is overdue.
+        with mock.patch.object(PinnedDownload, "fetch_commit", side_effect=UnavailableError("no holder")):
+            operator = simulation.operator
+            operator.submit(host, operator.sign_change(host, pins={host.site: 1}))
+            simulation.run_until(lambda: host.get_status().pinned_round, 60, "the pin")
+            simulation.run_for(45)
+            assert "pinned" not in fleet.fetch_health(host).summary
+            simulation.run_for(30)
+            for observer in (fleet.hosts[0], host):
+                assert "pinned round not served after 60 s: p6" in fleet.fetch_health(observer).problems
+        simulation.run_for(SETTLE_SECONDS)
+        assert "pinned" not in fleet.fetch_health(fleet.hosts[0]).summary
 
 
 def test_site_that_restarts_without_a_quorum_reports_the_problems_of_its_peers():

@@ -82,6 +82,7 @@ class Condition(enum.IntEnum):
     NOT_UPGRADED = 14
     SEEN_NOT_UPGRADED = 15  # Reported by another peer, since this one may have another wire version.
     WRONG_RESULT = 16  # From HeartbeatResponse.faulty_peers.
+    PIN_NOT_SERVED = 17
 
 
 Notice: TypeAlias = tuple[PeerId, Condition, RoundNumber]

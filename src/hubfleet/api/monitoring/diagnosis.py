@@ -33,6 +33,7 @@ CONDITION_LABELS = {
     Condition.OTHER_KINDS: "other statistics or tied tensors than the fleet (run `hubfleet members replace`)",
     Condition.EXPIRED_UPDATE: "updates expired on",
     Condition.BEHIND: f"over {CATCH_UP_SECONDS:g} s behind",
+    Condition.PIN_NOT_SERVED: f"pinned round not served after {CATCH_UP_SECONDS:g} s",
 }
 RECENT_UPDATE_ROUND_COUNT = 3  # A peer without an update in this many ordinary rounds is reported.
 DISK_SPACE_CONDITIONS = (Condition.LOW_DISK, Condition.FULL_DISK)
@@ -382,6 +383,7 @@ def _list_fleet_problems(observation: Observation) -> list[str]:
             Condition.WRONG_RESULT,
             Condition.OTHER_KINDS,
             Condition.BEHIND,
+            Condition.PIN_NOT_SERVED,
         )
         if names and not is_explained:
             problems.append(f"{label}: {format_list(names)}")

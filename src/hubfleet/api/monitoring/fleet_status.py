@@ -67,6 +67,8 @@ class FleetStatusExchange:
         """From the latest heartbeat of the open round, and of the one before it."""
         self._missing_rounds: deque[tuple[int, float]] = deque()
         """Committed rounds that this peer may not hold yet, with the time at which it learnt of each."""
+        self._awaited_pin_time = math.inf
+        """Since when the stable path has not had the pinned round."""
         components.context.ledger_changed.subscribe(self._record_commit)
         components.follower.heartbeat_received.subscribe(self._record_heard_count)
         components.voter.list_notices = self._list_own_notices
@@ -84,6 +86,12 @@ class FleetStatusExchange:
         while rounds and rounds[0][0] <= self._components.disseminator.held_round:
             rounds.popleft()
         return bool(rounds) and get_time() - rounds[0][1] > CATCH_UP_SECONDS
+
+    def _is_pin_overdue(self) -> bool:
+        pinned_round, now = self._context.roster.find_pinned_round(self._context.member.site), get_time()
+        is_awaited = pinned_round is not None and self._components.archive.is_awaited(pinned_round)
+        self._awaited_pin_time = min(self._awaited_pin_time, now) if is_awaited else math.inf
+        return now - self._awaited_pin_time > CATCH_UP_SECONDS
 
     def _record_heard_count(self) -> None:
         if heartbeat := self._components.follower.heartbeat:
@@ -267,6 +275,7 @@ class FleetStatusExchange:
                 (Condition.TRAINER_ERROR, self._peer.trainer_error),
                 (Condition.OTHER_KINDS, self._peer.kind_check.has_other_kinds),
                 (Condition.BEHIND, self._is_behind()),
+                (Condition.PIN_NOT_SERVED, self._is_pin_overdue()),
                 (Condition.NOT_UPGRADED, self._peer.upgrade_error),
             )
             if cause
