@@ -6,6 +6,7 @@ from dataclasses import replace
 import msgspec
 import pytest
 
+from hubfleet.archive.space import WORKING_ROUND_COUNT, compute_round_bytes
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import ALL_SITES, Precision, Settings
 from hubfleet.peer.peer import Peer
@@ -302,3 +303,19 @@ def test_burst_of_config_changes_costs_no_model_and_no_weight():
         assert [update.base_round for update in view.updates] == [4] * len(simulation.hosts)
         assert all(item.weight == item.clip_factor * item.capped_sample_count for item in view.updates)
         simulation.finish()
+
+
+def test_disk_forecast_returns_when_a_higher_keep_rounds_exceeds_the_disk():
+    settings = msgspec.structs.replace(FAST_CONFIG.settings, keep_rounds=2)
+    with Simulation(replace(FAST_CONFIG, sites=create_sites(3), settings=settings)) as simulation:
+        host = simulation.hosts[0]
+        run_to_round(simulation, 30)
+        round_bytes = compute_round_bytes(host.peer.components.context.ledger.record)
+        host.disk.get_free_bytes = lambda: (WORKING_ROUND_COUNT + 10) * round_bytes
+        run_to_round(simulation, 32)
+        assert host.get_status().rounds_until_disk_full is None
+
+        round_number = commit_change(simulation, settings=msgspec.structs.replace(settings, keep_rounds=30))
+
+        simulation.wait_for_round(round_number, simulation.hosts)
+        assert host.get_status().rounds_until_disk_full in range(1, 12)

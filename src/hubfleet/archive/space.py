@@ -185,7 +185,9 @@ class ArchiveSpace:
             count_rounds_until_full(context.roster, size, round_bytes, self._vector_size, share + extra_share)
             for size, extra_share in limits
         )
-        if (keep_rounds := context.settings.keep_rounds) and round_count > keep_rounds - context.ledger.round:
+        stop_rounds = (expiry.stop_round for expiry in context.ledger.expiries)
+        kept_count = context.ledger.round + 1 - max([context.roster.pruned_round_count, *stop_rounds])
+        if (keep_rounds := context.settings.keep_rounds) and round_count >= keep_rounds - kept_count:
             if not (keep_every := context.settings.keep_every):
                 return DiskForecast()
             round_count *= keep_every
