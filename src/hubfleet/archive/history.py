@@ -85,7 +85,7 @@ class History:
         """The peers that have delayed a search and answered no probe since, and when a search last asked each."""
         # The stated rates may be wrong, and each retry of a repair would use the link that new rounds need.
         read_for_repair = partial(self._read_from_replica, min_timeout=MAX_CHUNK_SECONDS)
-        self._repair_proxy = RepairProxy(context, read_for_repair, disseminator.wait_for_download)
+        self.repair_proxy = RepairProxy(context, read_for_repair, disseminator.wait_for_download)
         context.messenger.serve(GetCommit, self._serve_commit)
         context.messenger.serve(ConfirmRound, self._serve_confirmation, VERIFY_SLOT_COUNT)
         context.messenger.serve(VerifyRound, self._serve_verification, VERIFY_SLOT_COUNT)
@@ -255,7 +255,7 @@ class History:
             request = buffer.build_request(round_number, buffer.chunks.bit_length(), 1)
             if is_repair:
                 await self._disseminator.wait_for_download()
-                seconds, data = await self._repair_proxy.read_chunk(replica, request)
+                seconds, data = await self.repair_proxy.read_chunk(replica, request)
             else:
                 if not context.is_in_site(replica):
                     await self._disseminator.wait_for_download(FAST_SOURCE_SECONDS)

@@ -1,6 +1,7 @@
 """Transfers symbol files: a peer's own for a restoration, or one that a replica encodes for the requester."""
 
 import asyncio
+from functools import partial
 from typing import Annotated, TypeAlias
 
 import msgspec
@@ -17,10 +18,10 @@ from hubfleet.dissemination.download import MAX_CHUNK_SECONDS
 from hubfleet.errors import UnavailableError
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.record import MAX_CHUNK_BYTES, Commit
+from hubfleet.ledger.roster import PeerId
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.lru_cache import LruCache
 from hubfleet.runtime.memory_limit import COPY_BUFFER_COUNT
-from hubfleet.runtime.tasks import get_time
 from hubfleet.store.round_store import RoundStore
 from hubfleet.transport.channel import Message, RefusedError
 from hubfleet.transport.messenger import Reply
@@ -50,11 +51,23 @@ class ReadSymbols(Message, frozen=True):
 
     branch: Branch
     symbol_count: SymbolCount
-    """0 selects the receiver's own file. Otherwise it encodes this many symbols of the sender."""
+    """0 selects the receiver's own file. Otherwise it encodes this many symbols of owner."""
     offset: Annotated[int, msgspec.Meta(ge=0, le=2**48)]
     size: Annotated[int, msgspec.Meta(ge=1, le=MAX_CHUNK_BYTES)]
     needs_model: bool = True
     """False selects the symbols of the record alone."""
+    owner: PeerId | None = None
+    """None selects the sender."""
+
+
+class ReadForRefresh(Message, frozen=True):
+    """Has the site's proxy read the start of the range of request from source, for the sender.
+
+    Answered with those bytes as the payload, with whether they end the file, and with the seconds of the read.
+    """
+
+    source: PeerId
+    request: ReadSymbols
 
 
 class SymbolTransfer:
@@ -77,6 +90,7 @@ class SymbolTransfer:
         self.discard_encoded_files()
         context.messenger.serve(FindEncoder, self._serve_search)
         context.messenger.serve(ReadSymbols, self._serve_range, SERVING_SLOT_COUNT, sheds_load=True)
+        context.messenger.serve(ReadForRefresh, self._serve_refresh)
 
     def discard_encoded_files(self) -> None:
         """The files that other peers read are cached, so that each is encoded once and not for each range."""
@@ -123,10 +137,11 @@ class SymbolTransfer:
         branch, count, needs_model = request.branch, request.symbol_count, request.needs_model
         if not count and needs_model:
             return True, await self._symbols.read_range(branch.round, request.offset, request.size)
-        if (content := self._files.get(key := (branch, sender, count, needs_model))) is None:
+        owner = sender if request.owner is None else request.owner
+        if (content := self._files.get(key := (branch, owner, count, needs_model))) is None:
             if count:
                 commit = await self._get_served_commit(branch, needs_model)
-                self._files.put(key, content := await self.encode_copy(commit, sender, count, needs_model))
+                self._files.put(key, content := await self.encode_copy(commit, owner, count, needs_model))
             else:
                 content = await self._symbols.read_record_symbols(branch.round)
         return True, content[request.offset : request.offset + request.size]
@@ -154,18 +169,33 @@ class SymbolTransfer:
     ) -> bytes:
         """Return a file that the caller must verify. Raises OSError.
 
-        With symbol_count it is a refresh, which every peer of this site may run at once, and which is paced.
+        With symbol_count it is a refresh, which every peer of this site may run at once. So it is paced, and passes
+        through the site's proxy.
         """
-        context, history, parts = self._context, self._history, list[Buffer]()
+        context, history, content = self._context, self._history, bytearray()
         size, branch = context.ledger.record.body.model.chunk_size, history.get_branch(round_number)
-        while not parts or len(parts[-1]) == size:
+        is_complete = False
+        while not is_complete:
             await self._disseminator.wait_for_download()
-            request = ReadSymbols(branch, symbol_count, len(parts) * size, size, needs_model)
-            start_time = get_time()
-            parts.append((await history.call(source, request, bool, MAX_CHUNK_SECONDS))[1])
+            request = ReadSymbols(branch, symbol_count, len(content), size, needs_model)
             if symbol_count:
-                link_seconds = len(context.site_peer_ids) * len(parts[-1]) / history.get_link_rate(source)
-                await asyncio.sleep(
-                    PAUSE_FACTOR * max(link_seconds, min(get_time() - start_time, MAX_CHUNK_SECONDS))
+                (is_complete, seconds), data = await history.repair_proxy.call_proxy(
+                    source, ReadForRefresh(source, request), tuple[bool, float]
                 )
-        return b"".join(parts)
+                link_seconds = len(context.site_peer_ids) * len(data) / history.get_link_rate(source)
+                await asyncio.sleep(PAUSE_FACTOR * max(link_seconds, min(seconds, MAX_CHUNK_SECONDS)))
+            else:
+                data = await self._read_range(source, request)
+                is_complete = len(data) < size
+            content += data
+        return bytes(content)
+
+    async def _read_range(self, source: int, request: ReadSymbols) -> Buffer:
+        return (await self._history.call(source, request, bool, MAX_CHUNK_SECONDS))[1]
+
+    async def _serve_refresh(self, sender: int, message: ReadForRefresh, payload: Buffer) -> Reply:
+        source, proxy = message.source, self._history.repair_proxy
+        size = min(message.request.size, proxy.get_piece_size(source))
+        request = msgspec.structs.replace(message.request, size=size, owner=sender)
+        seconds, data = await proxy.read_piece(source, size, partial(self._read_range, source, request))
+        return (len(data) < size, seconds), data

@@ -9,7 +9,7 @@ import enum
 import itertools
 import math
 from collections import Counter, defaultdict
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 
 from hubfleet.runtime.tasks import Signal, get_time
@@ -105,8 +105,19 @@ class Pacer:
         self._bytes_per_second = max(self._min_bytes_per_second, min(self._bytes_per_second, rate))
 
     @asynccontextmanager
-    async def reserve(self, size: int, priority: Priority, order: int = 0) -> AsyncIterator[None]:
-        """Wait for room for one request of size bytes. Each priority serves the lowest order first, then by arrival."""
+    async def reserve(
+        self, size: int, priority: Priority, order: int = 0
+    ) -> AsyncIterator[Callable[[int], None]]:
+        """Wait for room for one request of size bytes. Each priority serves the lowest order first, then by arrival.
+
+        Yields a function that corrects size, so that a short reply does not widen the window as a full one would.
+        """
+
+        def correct_size(actual_size: int) -> None:
+            nonlocal size
+            self._in_flight_bytes += actual_size - size
+            size = actual_size
+
         ticket, queue = (order, next(self._sequence)), self._queues[priority]
         bisect.insort(queue, ticket)
         try:
@@ -116,7 +127,7 @@ class Pacer:
             self._changed.notify()
         start_time = self.start(size, priority)
         try:
-            yield
+            yield correct_size
         except BaseException as error:
             self.finish(size, priority, start_time, error)
             raise
