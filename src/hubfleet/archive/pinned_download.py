@@ -10,7 +10,8 @@ from contextlib import suppress
 from hubfleet.archive.history import History
 from hubfleet.context import PeerContext
 from hubfleet.dissemination.adverts import ALL_CHUNKS
-from hubfleet.dissemination.chunk_server import ChunkServer
+from hubfleet.dissemination.background_import import BackgroundImport
+from hubfleet.dissemination.disseminator import ModelDisseminator
 from hubfleet.dissemination.download import Download
 from hubfleet.dissemination.import_policy import find_upstream, get_site_rank
 from hubfleet.dissemination.model_buffer import ModelBuffer
@@ -34,14 +35,15 @@ class PinnedDownload:
         context: PeerContext,
         links: Links,
         store: RoundStore,
-        server: ChunkServer,
+        disseminator: ModelDisseminator,
         history: History,
         round_number: int,
     ) -> None:
         self._context = context
         self._links = links
         self._store = store
-        self._server = server
+        self._disseminator = disseminator
+        self._server = disseminator.server
         self._history = history
         self._changed = Signal()
         self._poll_seconds = POLL_HEARTBEATS * context.settings.catch_up_heartbeat_interval
@@ -87,6 +89,7 @@ class PinnedDownload:
         if (buffer := server.pinned_buffers.get(target.key)) is None:
             server.pinned_buffers = {target.key: (buffer := ModelBuffer(manifest))}
         download = Download(context, target, buffer, False, False, self._changed, server.schedule_advert)
+        background = BackgroundImport(context, self._links, self._disseminator, download)
         replicas: dict[int, int] = {}
         search_time = get_time()
         self._link_upstream()
@@ -99,11 +102,6 @@ class PinnedDownload:
                     replicas, download.forwarded_sources = {replica: ALL_CHUNKS}, {replica}
                 download.failing_sources.clear()
                 search_time = get_time()
-            sources = server.adverts.list_sources(target) | replicas
-            local, remote = download.policy.split_sources(
-                sources, buffer.all_chunks & ~buffer.chunks, (), get_time()
-            )
-            download.request_chunks(local, context.transfer_engine.lan_downlink)
-            download.request_chunks(remote, context.transfer_engine.wan_downlink)
+            background.request_chunks(server.adverts.list_sources(target) | replicas)
             await self._changed.wait(self._poll_seconds)
         return buffer.data

@@ -1,5 +1,7 @@
 """Tells overlay neighbours which chunks of which models this peer can serve, and remembers what they can."""
 
+import functools
+import operator
 from collections.abc import Callable, Collection
 
 from hubfleet.context import PeerContext
@@ -59,7 +61,7 @@ class AdvertExchange:
     def list_sources(self, target: Target) -> dict[int, int]:
         """Return the chunk bitmap of each neighbour or remote source that offers target.
 
-        A neighbour with a slow port counts only if there is no other source.
+        A neighbour with a slow port counts only for the chunks that no other source offers.
         """
         key = target.round, target.manifest.sha256[:MODEL_KEY_SIZE]
         sources = {peer_id: models[key] for peer_id, models in self.remote_sources.items() if key in models}
@@ -68,10 +70,13 @@ class AdvertExchange:
         }
         if target.parent and target.model:
             sources |= dict.fromkeys(self.list_delta_sources(target.round), ALL_CHUNKS)
-        has_slow_port = self._context.transfer_engine.has_slow_port
-        return {
-            peer_id: chunks for peer_id, chunks in sources.items() if not has_slow_port(peer_id)
-        } or sources
+        if slow_sources := list(filter(self._context.transfer_engine.has_slow_port, sources)):
+            slow_offers = {peer_id: sources.pop(peer_id) for peer_id in slow_sources}
+            missing = ~functools.reduce(operator.or_, sources.values(), 0)
+            sources |= {
+                peer_id: chunks & missing for peer_id, chunks in slow_offers.items() if chunks & missing
+            }
+        return sources
 
     def list_delta_sources(self, round_number: int) -> list[int]:
         return [channel.peer_id for channel, rounds in self._delta_rounds.items() if round_number in rounds]

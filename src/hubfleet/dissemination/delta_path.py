@@ -38,7 +38,12 @@ class Cost(NamedTuple):
 
 class Path(NamedTuple):
     cost: Cost
-    first_target: Target
+    targets: tuple[Target, ...]
+    """In the order of their downloads."""
+
+    @property
+    def first_target(self) -> Target:
+        return self.targets[0]
 
 
 def is_valid_delta(calculator: ChecksumCalculator, delta: ModelManifest) -> bool:
@@ -97,6 +102,7 @@ class DeltaPaths:
         """Return the cheapest deltas that lead to the model of record, unless the whole model is cheaper."""
         whole_cost, paths = self.measure_cost(Target.from_record(record)), []
         round_number, model, cost = record.round, record.body.model, Cost(0, 0)
+        targets: tuple[Target, ...] = ()
         while round_number > self._server.held_round:
             step = self._find_step(round_number, record)
             if step is None or step.model.sha256 != model.sha256:
@@ -107,17 +113,27 @@ class DeltaPaths:
             cost = Cost(*map(sum, zip(cost, self.measure_cost(target), strict=True)))
             if cost > whole_cost or target.key in self.failed_keys:
                 break
-            round_number, model = round_number - 1, step.parent
+            round_number, model, targets = round_number - 1, step.parent, (target, *targets)
             if self._store.has_model(round_number, model.sha256):
-                paths.append(Path(cost, target))
+                paths.append(Path(cost, targets))
                 break
             parent = Target(round_number, model, (), record.live_peers, model, None, is_site_only=True)
             imported_bytes, received_bytes = self.measure_cost(parent)
             if not imported_bytes and parent.key not in self.failed_keys:
-                paths.append(Path(cost._replace(received_bytes=cost.received_bytes + received_bytes), parent))
+                total_cost = cost._replace(received_bytes=cost.received_bytes + received_bytes)
+                paths.append(Path(total_cost, (parent, *targets)))
         return min(
             (path for path in paths if path.cost <= whole_cost), key=lambda path: path.cost, default=None
         )
+
+    def count_later_bytes(self, round_number: int, record: EncodedRecord) -> int:
+        """Return the bytes that lead from the model of round_number to that of record, by the steps known here."""
+        model_size, byte_count = record.body.model.size, 0
+        for number in range(record.round, round_number, -1):
+            step = self._find_step(number, record)
+            if step is None or (byte_count := byte_count + step.delta.encoded_size) >= model_size:
+                return model_size
+        return byte_count
 
     def _find_step(self, round_number: int, proposal: EncodedRecord | None = None) -> DeltaStep | None:
         parent, commit = map(self._store.find_cached_commit, (round_number - 1, round_number))

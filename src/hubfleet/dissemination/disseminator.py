@@ -24,6 +24,7 @@ from hubfleet.dissemination.evaluation import DeltaEvaluation
 from hubfleet.dissemination.idle_time import IdleTimeEstimator
 from hubfleet.dissemination.import_policy import ImportPolicy, find_importer, find_upstream
 from hubfleet.dissemination.model_buffer import ModelBuffer
+from hubfleet.dissemination.prefetch import DeltaPrefetcher
 from hubfleet.dissemination.remote_source import RemoteSourceSearch
 from hubfleet.dissemination.target import EMPTY_DELTA, Target
 from hubfleet.dissemination.target_selection import TargetSelector
@@ -103,6 +104,7 @@ class ModelDisseminator:
         self._remote_search = RemoteSourceSearch(context, links, self._adverts, lambda: self._download)
         self.server = ChunkServer(context, self._adverts, store)
         self._paths = DeltaPaths(context, store, self.server, calculator, self._changed.notify)
+        self._prefetcher = DeltaPrefetcher(context, self._adverts, self._paths, self._create_download)
         self._selector = TargetSelector(context, links, store, self.server, self._paths, self._has_local_copy)
         context.ledger_changed.subscribe(self._on_ledger_changed)
         store.changed.subscribe(self._on_store_changed)
@@ -120,6 +122,11 @@ class ModelDisseminator:
     def is_lagging(self) -> bool:
         """Whether rounds commit faster than this peer downloads them. The rounds of an outage count as one."""
         return self._unheld_commit_count + self.count_unfetched_commits() >= LAGGING_COMMIT_COUNT
+
+    @property
+    def needs_downlink(self) -> bool:
+        """Whether this peer lacks the latest round, or downloads the next one. The rest of its site then does too."""
+        return self._download is not None or self.held_round < self._context.ledger.round
 
     def _on_ledger_changed(self) -> None:
         is_held = self.held_round >= self._context.ledger.round
@@ -150,7 +157,7 @@ class ModelDisseminator:
             target = Target.from_candidate(candidate, self._context.ledger.record)
             if plan := self._current_plan.plan:  # No import may wait for a site that has just failed.
                 target = dataclasses.replace(target, live_peers=target.live_peers & ~plan.excluded_peers)
-            if state and state.target.key != target.key and self._download:
+            if state and self._download and self._download.target.key == state.target.key != target.key:
                 self._download.cancel_overdue_requests()
             result = state.result if state and state.target.key == target.key else None
             self._candidate = _CandidateState(candidate, ballot, target, result=result)
@@ -211,6 +218,7 @@ class ModelDisseminator:
         while True:
             if (target := self._choose_target()) is None:
                 self._end_download()
+                self._prefetcher.retain_targets(())
                 self._remote_search.update_polling()
                 self._release_buffers()
                 await self._changed.wait(
@@ -346,12 +354,27 @@ class ModelDisseminator:
         if has_chunks:
             self.server.correct_adverts()  # Its neighbours in the site may be waiting for further chunks.
         self._store.pinned_round = target.round
-        if buffer is None and (staged := self.server.staged) and staged.manifest == target.manifest:
+        if download := self._prefetcher.take_download(target):
+            buffer = download.buffer
+        elif buffer is None and (staged := self.server.staged) and staged.manifest == target.manifest:
             buffer = staged
         elif buffer is None:
             model = await self.read_local_copy(target)
             buffer = ModelBuffer(target.manifest, model, is_delta=target.parent is not None)
         self.server.buffers[target.key] = buffer
+        download = download or self._create_download(target, buffer)
+        stalled, self._selector.stalled_sources = self._selector.stalled_sources, set()
+        download.policy.predecessors = [item for item in download.policy.predecessors if item not in stalled]
+        if previous_policy and download.is_catch_up:
+            download.policy.continue_delays(previous_policy)
+        if not buffer.is_complete and download.policy.is_importer and not download.is_catch_up:
+            upstream = find_upstream(context.roster, context.member, download.target)
+            if upstream is not None:
+                self._links.add_link(upstream)
+        return download
+
+    def _create_download(self, target: Target, buffer: ModelBuffer) -> Download:
+        context = self._context
         is_behind = (
             target.round < context.ledger.round if target.parent else self.held_round < target.round - 1
         )
@@ -363,14 +386,6 @@ class ModelDisseminator:
         )
         if self.is_lagging:
             download.policy.skip_first_delay()
-        stalled, self._selector.stalled_sources = self._selector.stalled_sources, set()
-        download.policy.predecessors = [item for item in download.policy.predecessors if item not in stalled]
-        if previous_policy and is_catch_up:
-            download.policy.continue_delays(previous_policy)
-        if not buffer.is_complete and download.policy.is_importer and not is_catch_up:
-            upstream = find_upstream(context.roster, context.member, target)
-            if upstream is not None:
-                self._links.add_link(upstream)
         return download
 
     def _request_chunks(self, download: Download) -> None:
@@ -399,6 +414,7 @@ class ModelDisseminator:
         local, remote = policy.split_sources(sources, missing, avoided, now)
         download.request_chunks(local, context.transfer_engine.lan_downlink)
         download.request_chunks(remote, context.transfer_engine.wan_downlink)
+        self._prefetcher.request_chunks(target, remote.keys() - download.failing_sources)
 
     async def _finish_delta(self, target: Target, delta: ModelBuffer, evaluation: DeltaEvaluation) -> None:
         context, state, result = self._context, self._get_state(target), evaluation.result
@@ -519,5 +535,5 @@ class ModelDisseminator:
 
     def _on_link_down(self, channel: Channel) -> None:
         """A link that is merely retired stays open, but no longer detects a failure of its source."""
-        if download := self._download:
+        for download in filter(None, (self._download, *self._prefetcher.downloads.values())):
             download.abandon_source(channel.peer_id, download.policy.step_seconds if channel.is_open else 0.0)

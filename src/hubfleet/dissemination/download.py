@@ -101,6 +101,11 @@ class Download:
         """Return the time since the latest chunk, or since the start."""
         return get_time() - self._progress_time
 
+    def exclude_pause(self, seconds: float) -> None:
+        """Do not count the latest seconds, in which this peer chose to request nothing, as a failure of a source."""
+        self._progress_time = min(self._progress_time + seconds, get_time())
+        self.policy.postpone_delays(seconds, get_time())
+
     def has_stalled(self, now: float) -> bool:
         """Return whether no chunk has arrived for a failure timeout, now or at any earlier call."""
         self._has_stalled |= (
@@ -251,14 +256,19 @@ class Download:
         count, max_bytes = 1, float(pacer.request_bytes)
         if self._priority == Priority.ARCHIVE:  # The source's own requests wait behind the reply.
             max_bytes = min(max_bytes, TARGET_DELAY * self.policy.get_rate(source))
-        while available >> first + count & 1 and offsets[first + count + 1] - offsets[first] <= max_bytes:
-            count += 1
+        # An empty chunk has no bytes, so a request can span it.
+        for index in range(first + 1, available.bit_length()):
+            if offsets[index + 1] == offsets[index]:
+                continue
+            if not available >> index & 1 or offsets[index + 1] - offsets[first] > max_bytes:
+                break
+            count = index + 1 - first
         # Its sources keep a delta in memory for a slow reader.
         is_behind = self.is_behind or (
             self.buffer.is_delta and get_time() - self._start_time > self._context.settings.failure_timeout
         )
         request = self.buffer.build_request(self.target.round, first, count, self.is_catch_up, is_behind)
-        chunks = (1 << count) - 1 << first
+        chunks = (1 << count) - 1 << first & available
         self._requested[pacer] |= chunks
         self._request_counts[source] += 1
         start_time = pacer.start(request.size, self._priority)
@@ -284,6 +294,7 @@ class Download:
                 request.size, self._priority, start_time, fetch.result() if fetch.done() else TimeoutError()
             )
             self._requested[pacer] &= ~chunks
+            has_succeeded = fetch.done() and fetch.result() is None
             if not fetch.done():
                 self._context.transfer_engine.note_overdue_reply(source)
                 self._slow_sources.add(source)
@@ -291,18 +302,20 @@ class Download:
                 self._request_counts[source] += MAX_REQUESTS_PER_SOURCE
                 self._overdue_fetches[fetch] = source
                 self._changed.notify()
+                await asyncio.wait([fetch])  # Unlike an await of fetch, it returns if fetch is cancelled.
+                has_succeeded = not fetch.cancelled() and fetch.result() is None
                 # In the site, a late reply shows a slow source, and must not lengthen the timeouts of the next ones.
-                if await fetch is None and not self._context.is_in_site(source):
+                if has_succeeded and not self._context.is_in_site(source):
                     pacer.note_late_reply(request.size, start_time)
                 del self._overdue_fetches[fetch]
                 self._request_counts[source] -= MAX_REQUESTS_PER_SOURCE
-            elif fetch.result() is None and get_time() - start_time < TARGET_DELAY + (
+            elif has_succeeded and get_time() - start_time < TARGET_DELAY + (
                 MAX_REQUESTS_PER_SOURCE * request.size / self.policy.get_rate(source)
             ):
                 if self._is_committed and source in self._slow_sources:
                     self.policy.note_recovered_source(source)
                 self._slow_sources.discard(source)
-            self._duplicates.remove_request(tracked, fetch.result() is None, get_time())
+            self._duplicates.remove_request(tracked, has_succeeded, get_time())
             self._request_counts[source] -= 1
             self._changed.notify()
 

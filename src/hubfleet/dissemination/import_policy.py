@@ -180,6 +180,12 @@ class ImportPolicy:
         self._local_progress_time = abandoned._local_progress_time
         self._progress_time = abandoned._progress_time
 
+    def postpone_delays(self, seconds: float, now: float) -> None:
+        """Call after a pause of the whole site, which is no evidence against its importer or its sources."""
+        self._offer_time = min(self._offer_time + seconds, max(self._offer_time, now))
+        self._local_progress_time = min(self._local_progress_time + seconds, now)
+        self._progress_time = min(self._progress_time + seconds, now)
+
     def is_starved(self, now: float) -> bool:
         """Return whether no chunk has arrived for much longer than the site's link needs for one."""
         timeout = self._failure_timeout + STARVATION_STEP_COUNT * self.step_seconds

@@ -13,6 +13,7 @@ from typing import Annotated
 import msgspec
 
 from hubfleet.context import PeerContext
+from hubfleet.dissemination.background_import import BackgroundImport
 from hubfleet.dissemination.chunk_server import STAGING_ROUND
 from hubfleet.dissemination.disseminator import ModelDisseminator
 from hubfleet.dissemination.download import Download
@@ -81,7 +82,7 @@ class ModelStaging:
         self._manifest: ModelManifest | None = None
         self._informant: int | None = None
         """The neighbour that has sent _state."""
-        self._download: Download | None = None
+        self._import: BackgroundImport | None = None
         self._link_time = -math.inf
         self._is_running = False
         self._changed = Signal(context.ledger_changed)
@@ -107,7 +108,7 @@ class ModelStaging:
     def start_source(self, model: ModelBuffer, expiry_time: float) -> None:
         """Stage model until expiry_time. find_rival_source must have returned None."""
         self._announce(model.manifest.sha256)
-        self._manifest, self._download, self._command_expiry_time = model.manifest, None, expiry_time
+        self._manifest, self._import, self._command_expiry_time = model.manifest, None, expiry_time
         self._server.staged = model
         self._server.advertise()
 
@@ -178,7 +179,7 @@ class ModelStaging:
             self._context.tasks.spawn(self._run())
 
     def _release_model(self) -> None:
-        self._manifest = self._download = self._server.staged = None
+        self._manifest = self._import = self._server.staged = None
         self._server.schedule_advert()
 
     async def _run(self) -> None:
@@ -211,24 +212,25 @@ class ModelStaging:
             return
         self._report_progress(buffer)
         if buffer.is_complete:
-            self._download = None
+            self._import = None
             self._link_other_site()
             return
         if buffer in server.buffers.values():
             return  # The round of the change has taken the download over.
         target, now = self._create_target(buffer.manifest), get_time()
-        download = self._download = self._download or Download(
-            context, target, buffer, False, False, self._changed, server.schedule_advert, Priority.ARCHIVE
-        )
+        if self._import is None:
+            download = Download(
+                context, target, buffer, False, False, self._changed, server.schedule_advert, Priority.ARCHIVE
+            )
+            self._import = BackgroundImport(context, self._links, self._disseminator, download)
+        download = self._import.download
         sources, missing = self._list_sources(download), buffer.all_chunks & ~buffer.chunks
         is_supplied = any(chunks & missing for chunks in sources.values())
         if download.policy.is_importer and not is_supplied and now > self._link_time:
             self._link_time = now + context.settings.failure_timeout  # Links are redrawn, and peers fail.
             if (upstream := find_upstream(context.roster, context.member, target)) is not None:
                 self._links.add_link(upstream)
-        local, remote = download.policy.split_sources(sources, missing, (), now)
-        download.request_chunks(local, context.transfer_engine.lan_downlink)
-        download.request_chunks(remote, context.transfer_engine.wan_downlink)
+        self._import.request_chunks(sources)
 
     def _list_sources(self, download: Download) -> dict[int, int]:
         """Of its site only the source exports, unless that stalls, since all boxes would send each chunk repeatedly."""

@@ -1,5 +1,6 @@
 """Chooses the model or the delta that this peer downloads next, so that its site imports one at a time."""
 
+import math
 from collections.abc import Callable
 
 from hubfleet.context import PeerContext
@@ -12,6 +13,9 @@ from hubfleet.overlay.links import Links
 from hubfleet.runtime.tasks import get_time
 from hubfleet.store.files import ModelKey
 from hubfleet.store.round_store import RoundStore
+
+IN_FLIGHT_CHUNK_COUNT = 2
+"""They cannot be withdrawn, so they count as imported."""
 
 
 class TargetSelector:
@@ -36,9 +40,14 @@ class TargetSelector:
         self._abandoned_chunks: dict[ModelKey, int] = {}
         """Two peers must not keep returning to each other's parts of a model that no source has any longer."""
         self._cut_off_time = get_time()
+        self._busy_time = math.inf
+        """Since when this peer has had a target without a break."""
 
     def abandon_download(self, download: Download) -> None:
-        known = self._abandoned_chunks | {download.target.key: download.buffer.chunks}
+        self._abandon_chunks(download.target.key, download.buffer.chunks)
+
+    def _abandon_chunks(self, key: ModelKey, chunks: int) -> None:
+        known = self._abandoned_chunks | {key: chunks | self._abandoned_chunks.get(key, 0)}
         self._abandoned_chunks = {
             key: item for key, item in known.items() if key[0] > self._server.held_round
         }
@@ -48,10 +57,22 @@ class TargetSelector:
     ) -> Target | None:
         """Finish the download in progress, so that a slow peer gets anywhere at all; else take the newest.
 
+        A superseded import is abandoned only in the first round_period of the wait, so rounds cannot starve it.
         records has the proposal, if any, and then the latest commit.
         """
         if download:
             self._check_progress(download)
+            wait_seconds = get_time() - max(self._busy_time, self._cut_off_time)
+            if wait_seconds < self._context.settings.round_period and self._is_superseded(download.target):
+                self._abandon_chunks(download.target.key, self._server.get_site_chunks(download.target))
+                download = None
+        target = self._find_target(download, candidate, records)
+        self._busy_time = min(self._busy_time, get_time()) if target else math.inf
+        return target
+
+    def _find_target(
+        self, download: Download | None, candidate: Target | None, records: list[EncodedRecord]
+    ) -> Target | None:
         if shared := self._find_site_target(download):
             return shared
         targets = [candidate] if candidate else []
@@ -97,6 +118,27 @@ class TargetSelector:
         if has_failed and not download.buffer.is_complete:
             self._paths.failed_keys.add(target.key)
             self.stalled_sources = set(self._adverts.list_sources(target))
+
+    def _is_superseded(self, target: Target) -> bool:
+        """Return whether the site lacks a committed round for less time if it abandons target for the latest one.
+
+        To finish, the later rounds wait for the rest of target and for their own bytes. To restart, the round of
+        target waits for the bytes so far and for the latest model. Every peer of the site sees the same bytes.
+        """
+        context, record = self._context, self._context.ledger.record
+        if target.round >= record.round or not (targets := self._list_record_targets(record)):
+            return False
+        if targets[0].key == target.key or not any(map(self._adverts.list_sources, targets)):
+            return False
+        path = self._paths.find_path(record)
+        restart_bytes = (path.cost if path else self._paths.measure_cost(targets[0])).imported_bytes
+        if restart_bytes > context.settings.round_period * context.member.downlink_bytes_per_second:
+            return False  # The next commit would supersede that download too.
+        in_flight_bytes = IN_FLIGHT_CHUNK_COUNT * target.manifest.chunk_size
+        missing_bytes = max(0, self._paths.measure_cost(target).imported_bytes - in_flight_bytes)
+        imported_bytes = target.manifest.encoded_size - missing_bytes
+        later_bytes = self._paths.count_later_bytes(target.round, record)
+        return imported_bytes + restart_bytes < missing_bytes + later_bytes
 
     def _has_cheaper_path(self, target: Target, record: EncodedRecord) -> bool:
         """Return whether a neighbour offers deltas that are smaller than the rest of the whole model target."""

@@ -145,7 +145,12 @@ class ModelPublisher:
         """Return no model if the path already has it."""
         components = self._components
         download = PinnedDownload(
-            self._context, components.links, components.store, self._server, components.history, round_number
+            self._context,
+            components.links,
+            components.store,
+            components.disseminator,
+            components.history,
+            round_number,
         )
         commit = await download.fetch_commit()
         if self._has_model(commit):

@@ -14,7 +14,7 @@ def test_download_continues_while_the_path_is_pending_only_as_the_import_of_its_
     """A peer that was cut off ended it, and restarted it for its site's chunks, in a loop that sent requests."""
     monkeypatch.setattr(target_selection, "get_time", lambda: 0.0)
     context, server, latest_record = Mock(), Mock(held_round=0), Mock(round=11)
-    context.ledger.round = 11
+    context.ledger.round, context.ledger.record, context.settings.round_period = 11, latest_record, 0.0
     server.adverts.list_site_downloads.return_value = site_rounds
     server.get_site_chunks.return_value = 0b1
     candidate, committed = (

@@ -1,0 +1,171 @@
+"""Promise P4 beside whatever else takes a site's link or its time: a commit, a pin, symbols and round trips."""
+
+import contextlib
+
+import pytest
+
+from hubfleet.ledger.roster import ALL_SITES, Settings
+from simulator import Simulation, Site
+from simulator.deltas import create_delta
+from simulator.large_fleet import scale_flow_control
+from simulator.scenarios.table.common import create_config
+from simulator.traffic import record_transfers
+from tests.simulation.test_controls import wait_for_served_round
+
+MODEL_BYTES = 8e6
+
+
+@contextlib.contextmanager
+def run_fleet(site_size, download_seconds, settings, other_count=6, **options):
+    """Yield a fleet at round 1, the peers of its slow site, and the others."""
+    slow_site = Site(site_size, 100.0, 8 * MODEL_BYTES / 1e6 / download_seconds)
+    sites = slow_site, *[Site(other_count // 3, 100.0, 100.0)] * 3
+    config = create_config(sites, settings, chunk_count=32, scaled_model_bytes=MODEL_BYTES, **options)
+    with scale_flow_control(config.byte_scale), Simulation(config) as simulation:
+        simulation.start_all()
+        simulation.wait_for_round(1, simulation.hosts)
+        yield simulation, simulation.hosts[:site_size], simulation.hosts[site_size:]
+
+
+def commit_change(simulation, via, **fields):
+    request = simulation.operator.submit(via, simulation.operator.sign_change(via, **fields))
+    simulation.run_until(lambda: request.round, 300, "the change")
+    return request.round
+
+
+def measure_max_lag(simulation, hosts, last_round):
+    """Return the longest time, from now on, for which one of hosts lacks a committed round up to last_round."""
+    commit_times, max_lag, deadline = {}, 0.0, simulation.now + 600
+    while (held_round := min(host.peer.components.disseminator.held_round for host in hosts)) < last_round:
+        assert simulation.now < deadline
+        for number in range(simulation.history.latest_round + 1):
+            commit_times.setdefault(number, simulation.now)
+        simulation.run_for(0.25)
+        max_lag = max(max_lag, simulation.now - commit_times.get(held_round + 1, simulation.now))
+    return max_lag
+
+
+@pytest.mark.parametrize("site_size", [1, 4])
+@pytest.mark.parametrize("lead_seconds", [4, 10, 16, 22, 30])
+def test_site_that_returns_before_a_commit_lacks_no_round_for_over_one_and_a_half_downloads(
+    site_size, lead_seconds
+):
+    download_seconds, period = 36, 120.0
+    with run_fleet(site_size, download_seconds, Settings(period, 10.0)) as (simulation, site, others):
+        simulation.partition(site, others)
+        simulation.wait_for_round(3, others)
+        simulation.run_for(period - lead_seconds)
+        assert simulation.history.latest_round == 3
+
+        simulation.heal_all()
+
+        max_lag = measure_max_lag(simulation, site, 4)
+        assert max_lag < download_seconds + min(lead_seconds, download_seconds - lead_seconds) + 7
+
+
+def test_site_with_a_slower_link_than_stated_finishes_a_download():
+    """Each commit finds the download less than half done."""
+    sites = Site(2, 100.0, 2.0, roster_rate_factor=20.0), *[Site(2, 100.0, 100.0)] * 3
+    config = create_config(sites, Settings(10.0, 5.0), chunk_count=32, scaled_model_bytes=MODEL_BYTES)
+    with scale_flow_control(config.byte_scale), Simulation(config) as simulation:
+        site, others = simulation.hosts[:2], simulation.hosts[2:]
+        (checker,) = (item for item in simulation.monitor.checkers if item.name == "P4")
+        checker.timeouts = dict.fromkeys(site, 120.0)  # The link is outside the conditions of the promise.
+        simulation.start_all()
+        simulation.wait_for_round(1, simulation.hosts)
+        simulation.partition(site, others)
+        simulation.wait_for_round(latest_round := simulation.history.latest_round + 3, others)
+
+        simulation.heal_all()
+
+        assert measure_max_lag(simulation, site, latest_round) < 32 + 10 + 8
+
+
+@pytest.mark.parametrize("site_size", [1, 4])
+def test_pin_of_an_outage_follows_the_latest_round(site_size):
+    download_seconds = 38
+    with run_fleet(site_size, download_seconds, Settings(300.0, 10.0)) as (simulation, site, others):
+        simulation.partition(site, others)
+        simulation.wait_for_round(3, others)
+        latest_round = commit_change(simulation, others[0], pins={ALL_SITES: 2})
+        simulation.wait_for_round(latest_round, others)
+        transfers = record_transfers(simulation)
+
+        simulation.heal_all()
+
+        assert measure_max_lag(simulation, site, latest_round) < download_seconds + 8
+        imported = sum(item.size for item in transfers if item.is_wan and item.destination in site)
+        assert imported < 1.1
+        wait_for_served_round(simulation, 2, site, 3 * download_seconds)
+
+
+def test_pin_arrives_on_a_link_that_the_rounds_never_leave_idle():
+    download_seconds = 15
+    with run_fleet(3, download_seconds, Settings(5.0, 3.0), training_time=0.5) as (simulation, site, others):
+        simulation.wait_for_round(12, simulation.hosts)
+        stored_rounds = {number for host in site for number in host.peer.components.store.archived_rounds}
+        pinned_round = min(set(range(2, 10)) - stored_rounds)
+        commit_change(simulation, others[0], pins={ALL_SITES: pinned_round})
+
+        wait_for_served_round(
+            simulation, pinned_round, site, 2 * download_seconds + 60 + 6 * download_seconds
+        )
+
+
+def test_symbols_of_a_whole_site_do_not_delay_a_new_round():
+    site_size, download_seconds = 20, 39
+    with run_fleet(site_size, download_seconds, Settings(100.0, 10.0), other_count=21) as fleet:
+        simulation, site, others = fleet
+        for host in site:
+            host.lose_power()
+        simulation.wait_for_round(3, others)
+        commit_time = simulation.now
+        for host in site:
+            host.start()
+            host.peer.components.archive._copies._add_job = lambda round_number, job: None
+            host.peer.components.symbol_keeper.can_fetch = lambda: False
+        simulation.wait_for_round(3, site)
+        simulation.run_until(lambda: simulation.now > commit_time + 98, 100, "the end of round 4")
+        source = next(host for host in others if host.peer.components.store.list_models(3))
+        transfers = [host.peer.components.symbol_keeper._transfer for host in site]
+        refreshes = [
+            host.loop.create_task(transfer.fetch_file(source.id, 3, True, 100))
+            for host, transfer in zip(site, transfers, strict=True)
+        ]
+
+        assert measure_max_lag(simulation, site, 4) < download_seconds + 10
+        assert not any(refresh.done() for refresh in refreshes)
+
+
+@pytest.mark.parametrize(("site_size", "round_trip_time"), [(1, 0.07), (1, 0.6), (3, 0.6)])
+def test_long_path_of_deltas_takes_fewer_round_trips_than_it_has_steps(
+    monkeypatch, site_size, round_trip_time
+):
+    def create_frozen_delta(config, submission):
+        delta = create_delta(config, submission)
+        delta[config.coordinate_count :] = 0
+        return delta
+
+    monkeypatch.setattr("simulator.workload.create_delta", create_frozen_delta)
+    monkeypatch.setattr("simulator.checkers.rounded_tensor.create_dense_delta", lambda *arguments: 0.0)
+    missed_count = 100
+    sites = tuple(Site(count, round_trip_time=round_trip_time) for count in (site_size, 5))
+    config = create_config(
+        sites, Settings(5.0, 3.0), training_time=0.1, coordinates_per_peer=16, dense_value_count=65_000
+    )
+    with Simulation(config) as simulation:
+        site, others = simulation.hosts[:site_size], simulation.hosts[site_size:]
+        simulation.start_all()
+        simulation.wait_for_round(1, simulation.hosts)
+        for host in site:
+            host.lose_power()
+        simulation.wait_for_round(simulation.history.latest_round + missed_count, others)
+        latest_round = commit_change(simulation, others[0], settings=Settings(300.0, 3.0))
+        transfers = record_transfers(simulation)
+        for host in site:
+            host.start()
+
+        seconds = simulation.wait_for_round(latest_round, site)
+
+        assert sum(item.size for item in transfers if item.is_wan and item.destination in site) < 0.5
+        assert seconds < 5 + 0.3 * missed_count * round_trip_time
