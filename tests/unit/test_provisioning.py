@@ -295,6 +295,31 @@ def test_heartbeat_that_endangers_the_catch_up_gets_a_warning(heartbeat_interval
 
 
 @pytest.mark.parametrize(
+    ("download_seconds", "round_period", "precision", "expected_lag"),
+    [
+        (27.9, 300.0, Precision.EXACT, None),
+        (32.0, 300.0, Precision.EXACT, 48.0),
+        (40.0, 300.0, Precision.COMPACT, None),
+        (20.0, 3.0, Precision.EXACT, None),
+        (25.0, 3.0, Precision.EXACT, 50.0),
+        (25.0, 0.0, Precision.COMPACT, 50.0),
+        (32.0, 20.0, Precision.COMPACT, None),
+    ],
+)
+def test_commit_during_a_download_counts_towards_the_catch_up(
+    download_seconds, round_period, precision, expected_lag
+):
+    rows = [
+        InventoryRow(f"p{index}", f"s{index}", f"h:{index + 1}", uplink_mbit=100, downlink_mbit=rate)
+        for index, rate in enumerate((640 / download_seconds, 100, 100))
+    ]
+    roster = build_roster(rows, Settings(round_period=round_period, precision=precision))
+    warnings = [item for item in iterate_warnings(roster, create_layout(20 * 10**6)) if "(P4)" in item]
+    assert len(warnings) == bool(expected_lag)
+    assert all("site s0" in item and f"{expected_lag:.1f} s on its link" in item for item in warnings)
+
+
+@pytest.mark.parametrize(
     ("uplink_mbit", "round_period", "expected"),
     [(0.128, 300.0, None), (0.1, 300.0, "below 0.128 Mbit/s"), (1.0, 420.0, "over 600 s apart")],
 )

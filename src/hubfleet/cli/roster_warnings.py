@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS, DEFAULT_LINK_MBIT, Roster
 from hubfleet.model.layout import Layout
 from hubfleet.provisioning.link_bound import (
+    compute_catch_up_bound,
     compute_catch_up_delay,
     compute_link_bound,
     estimate_round_sizes,
@@ -96,6 +97,12 @@ def _iterate_slow_site_warnings(
             yield (
                 f"site {site} is too slow to catch up within {CATCH_UP_SECONDS:g} s (P4): "
                 f"{download:.1f} s to download the model"
+            )
+        lag = compute_catch_up_bound(settings, download, download * change_size / model_size)
+        if download + delay <= CATCH_UP_SECONDS < lag + delay:
+            yield (
+                f"site {site} may need over {CATCH_UP_SECONDS:g} s to catch up (P4) if a round commits during its "
+                f"download of {download:.1f} s: {lag:.1f} s on its link, and up to {delay:g} s of timeouts"
             )
 
 

@@ -1,5 +1,7 @@
 """What the sites' link rates alone allow, whatever the software does."""
 
+import math
+
 from hubfleet.codec.chunks import MAX_EXACT_VALUE_COUNT
 from hubfleet.ledger.roster import Member, Roster, Settings
 from hubfleet.model.layout import Layout
@@ -32,6 +34,17 @@ def compute_link_bound(roster: Roster, batch_size: float, change_size: float) ->
 def compute_catch_up_delay(settings: Settings) -> float:
     """Return the seconds that timeouts can add to the download of a catch-up. See journal/catch-up.md."""
     return 10.0 + 4 * settings.heartbeat_interval
+
+
+def compute_catch_up_bound(settings: Settings, download_seconds: float, change_seconds: float) -> float:
+    """Return the longest time for which a returning site lacks a round, if further rounds commit meanwhile.
+
+    The arguments are its times for the model and for one round's change. See journal/return-before-a-commit.md.
+    """
+    if download_seconds <= settings.round_period:  # It restarts or finishes, whichever is sooner.
+        return download_seconds + min(download_seconds, change_seconds) / 2
+    commit_count = math.ceil(download_seconds / settings.round_period) if settings.round_period else math.inf
+    return download_seconds + min(download_seconds, commit_count * change_seconds)
 
 
 def list_site_links(roster: Roster) -> list[Member]:
