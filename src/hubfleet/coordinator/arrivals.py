@@ -68,7 +68,8 @@ class ArrivalTracker:
         elif not is_exhaustive:
             self._on_time &= contributing | ~live_peers
         awaited = self.get_awaited_peers(admission, now)
-        is_tail = 0 < awaited.bit_count() <= TAIL_SHARE * live_count
+        # Without an update to delay, the wait costs nothing, and an empty round would only age the awaited ones.
+        is_tail = bool(admission.contributors) and 0 < awaited.bit_count() <= TAIL_SHARE * live_count
         if is_tail and is_liveness_check_over and not admission.returned_updates:
             elapsed_seconds = max(settings.heartbeat_interval, now - max(timing.open_time, timing.plan_time))
             tail_seconds = GRACE_SHARE * elapsed_seconds + settings.tolerance_seconds
