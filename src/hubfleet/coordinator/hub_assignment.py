@@ -73,7 +73,7 @@ class HubAssignment:
     def get_site_peers(self, peer_id: int) -> int:
         """Return the bitmap of the peers that share the link of peer_id, if enough other sites can have hubs."""
         roster = self._roster
-        has_spare_site = 2 * (len(roster.by_site) - 1) > roster.hub_count
+        has_spare_site = 2 * (len(roster.dialable_sites) - 1) > roster.hub_count
         return make_bitmap(roster.by_site[roster.by_id[peer_id].site] if has_spare_site else [peer_id])
 
     def mark_slow(self, peer_id: int) -> None:

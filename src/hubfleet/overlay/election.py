@@ -228,7 +228,8 @@ class Election:
                 for peer_id, status in statuses.items()
             )
             limit = Status.INTERIOR if chosen else max(limit, Status.OVERLOADED)
-            statuses = {peer_id: status for peer_id, status in statuses.items() if status <= limit}
+            passed = {peer_id: status for peer_id, status in statuses.items() if status <= limit}
+            statuses = passed | self._find_substitutes(statuses, passed, chosen) if chosen else passed
 
         previous_sites = set(map(self._get_site, self.previous_hubs))
 
@@ -239,6 +240,24 @@ class Election:
             return filters if is_filtered or chosen else (), -frequency, self._get_tie_break(peer_id)
 
         return _interleave_sites(sorted(statuses, key=get_rank), self.roster, chosen)
+
+    def _find_substitutes(
+        self, statuses: dict[int, Status], passed: dict[int, Status], chosen: Sequence[int]
+    ) -> dict[int, Status]:
+        """Return the peers of penalized sites that complete the hubs, if chosen and passed are too few.
+
+        A peer that was slow itself does so only if every site with a candidate is penalized.
+        """
+        if len({*chosen, *passed}) >= self.roster.hub_count:
+            return {}
+        sites = self._list_sites(lambda status: status == Status.SLOW_LINK)
+        penalized = {
+            peer_id: status
+            for peer_id, status in statuses.items()
+            if status >= Status.INELIGIBLE and self._get_site(peer_id) in sites
+        }
+        neighbours = {peer_id: status for peer_id, status in penalized.items() if status < Status.SLOW_LINK}
+        return neighbours if passed or len({*chosen, *neighbours}) >= self.roster.hub_count else penalized
 
     def _exclude_outbound_only(self, statuses: dict[int, Status], chosen: Sequence[int]) -> dict[int, Status]:
         """Such a peer remains a candidate only if no dialable one can lead, which promise P5 needs."""

@@ -296,6 +296,24 @@ def test_peers_of_an_unreachable_site_do_not_extend_the_hubs():
     assert election.extend_hubs([0], range(5)) == [0, 1]
 
 
+@pytest.mark.parametrize(
+    ("statuses", "expected"),
+    [
+        ([Status.INELIGIBLE, Status.INELIGIBLE, Status.SLOW_LINK] * 2, {0, 1, 3, 4}),
+        ([Status.REACHABLE] * 3 + [Status.SLOW_LINK, Status.SLOW_LINK, Status.INELIGIBLE], {0, 1, 2, 5}),
+        ([Status.SLOW_LINK] * 4, {0, 1, 2, 3}),
+        ([Status.REACHABLE] * 3 + [Status.SLOW_LINK] * 3, {0, 1, 2}),
+        ([Status.REACHABLE] * 3 + [Status.INELIGIBLE] * 3, {0, 1, 2}),
+    ],
+    ids=["both-sites", "one-site", "every-peer", "slow-site", "unable-site"],
+)
+def test_peers_of_penalized_sites_complete_the_hubs(statuses, expected):
+    election = create_election(create_roster(3, 3, hub_count=4))
+    descriptors = [Descriptor(peer_id, 1, status) for peer_id, status in enumerate(statuses)]
+    election.run_cycle([Cache(1, 0, item, 0, (), ()) for item in descriptors[1:]], statuses[0])
+    assert set(election.extend_hubs([0], range(len(statuses)))) == expected
+
+
 @pytest.mark.parametrize(("attempt", "is_elected"), [(0, False), (FILTERED_ATTEMPT_COUNT + 1, True)])
 def test_outbound_only_peer_is_elected_once_a_slow_dialable_one_has_failed_to_lead(attempt, is_elected):
     roster = create_roster(2, 3, hub_count=2)
