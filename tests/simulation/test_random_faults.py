@@ -183,6 +183,5 @@ def test_prune_deletes_a_round_whose_reads_and_writes_had_failed():
     assert run_seed(1730003574, (5, 12)).violation is None
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="listed in docs/guarantees.md")
 def test_one_recovery_ends_the_freeze_of_a_rival_one():
     assert run_seed(1730004629, (5, 12)).violation is None

@@ -1,5 +1,6 @@
 """The recover command: continue one branch of a fork, or the history of a majority that is lost for good."""
 
+import itertools
 import secrets
 import time
 from collections.abc import Iterable, Iterator, Sequence
@@ -25,6 +26,7 @@ from hubfleet.cli.common import (
     print_json,
     print_warning,
 )
+from hubfleet.errors import ConflictError, UnavailableError
 from hubfleet.ledger.roster import Roster, compute_quorum_size
 from hubfleet.provisioning.admin import AdminDirectory
 from hubfleet.provisioning.admin_record import AdminRecord, read_record
@@ -32,11 +34,13 @@ from hubfleet.provisioning.enrolment import Enrolment
 from hubfleet.provisioning.inventory import read_inventory
 from hubfleet.provisioning.recovery import RecoveryDraft
 from hubfleet.provisioning.validation import InventoryRow
-from hubfleet.recovery.plan import TIMELINE_ID_BYTES, ForkPlan
+from hubfleet.recovery.plan import TIMELINE_ID_BYTES, ForkPlan, FreezeOrder
+from hubfleet.recovery.status import RecoveryStatus
 from hubfleet.runtime.text import format_list
 from hubfleet.store.files import ABANDONED_DIRECTORY
 
 MAX_LISTED_COUNT = 20
+MAX_ATTEMPT_COUNT = 5
 
 
 def recover_fleet(
@@ -93,9 +97,76 @@ def _run_recovery(
     output_directory: Path,
     abandons_newer_history: bool,
 ) -> tuple[RecoveryDraft, list[Path]]:
+    """Only a later recovery ends a freeze, so an attempt that a rival run or a failed peer has defeated is repeated.
+
+    Of two rival runs, that with the higher epoch repeats first, and the other waits for one survey.
+    """
     Enrolment(admin, preview.parent, preview.edit.added, output_directory)  # Fails before anything is frozen.
-    min_generation = max(time.time_ns() // 10**6, read_record(admin.path).last_generation + 1)
-    order = preview.create_freeze_order(admin.sign, min_generation, secrets.token_bytes(TIMELINE_ID_BYTES))
+    draft, highest_epoch = preview, preview.recovery_status.plan.highest_epoch
+    try:
+        for attempt_index in itertools.count():
+            start_time = time.monotonic()
+            try:
+                if attempt_index:
+                    status = client.get_recovery_status(MAX_ROUND_NUMBER)
+                    if not status.plan.is_needed:
+                        break
+                    if (epoch := status.plan.highest_epoch) > highest_epoch:
+                        highest_epoch = epoch
+                        raise ConflictError("another run of the command has frozen the survivors")
+                    draft = _create_repeated_draft(admin, preview, status, rows, abandons_newer_history)
+                min_generation = max(time.time_ns() // 10**6, read_record(admin.path).last_generation + 1)
+                order = draft.create_freeze_order(
+                    admin.sign, min_generation, secrets.token_bytes(TIMELINE_ID_BYTES)
+                )
+                highest_epoch = order.epoch
+                return _install_recovery(
+                    client, admin, draft, order, rows, output_directory, abandons_newer_history
+                )
+            except (ConflictError, UnavailableError) as error:
+                if attempt_index + 1 == MAX_ATTEMPT_COUNT:
+                    raise
+                print_diagnostic(f"Trying again: {error}")
+                time.sleep(time.monotonic() - start_time + preview.parent.roster.settings.failure_timeout)
+    except BaseException:
+        print_diagnostic("The recovery is unfinished, and survivors may be frozen. Run the command again.")
+        raise
+    raise ConflictError(
+        "the fleet needs no recovery any more, since one has taken effect or the majority is back; "
+        "see `hubfleet status`"
+    )
+
+
+def _create_repeated_draft(
+    admin: AdminDirectory,
+    preview: RecoveryDraft,
+    status: RecoveryStatus,
+    rows: Sequence[InventoryRow],
+    abandons_newer_history: bool,
+) -> RecoveryDraft:
+    """Raises ConflictError if the draft would give up a peer or a recovery that preview would not."""
+    draft = RecoveryDraft(status, rows, preview.recovery_status)
+    if lost_ids := set(draft.edit.removed).difference(preview.edit.removed):
+        raise ConflictError(
+            f"no answer from {_format_list(draft.parent.roster.list_names(sorted(lost_ids)))}"
+        )
+    if (
+        not abandons_newer_history
+        or status.plan.installed_epoch > preview.recovery_status.plan.installed_epoch
+    ):
+        draft.check_history_is_newest(read_record(admin.path))
+    return draft
+
+
+def _install_recovery(
+    client: AdminClient,
+    admin: AdminDirectory,
+    preview: RecoveryDraft,
+    order: FreezeOrder,
+    rows: Sequence[InventoryRow],
+    output_directory: Path,
+    abandons_newer_history: bool,
+) -> tuple[RecoveryDraft, list[Path]]:
     save_observation(admin, AdminRecord(order.epoch.generation))
     enrolment = None
     try:
@@ -108,9 +179,10 @@ def _run_recovery(
             draft.create_installation(order, admin.sign, key_generations, abandons_newer_history)
         )
     except BaseException:
-        print_diagnostic("The recovery is unfinished, and survivors may be frozen. Run the command again.")
         if enrolment:
-            print_diagnostic(f"If it took effect, the new directories are in {enrolment.pending_directory}.")
+            print_diagnostic(
+                f"If this attempt took effect, the new directories are in {enrolment.pending_directory}."
+            )
         raise
     save_observation(admin, AdminRecord(newest_roster=(order.epoch, draft.parent.roster.version + 1)))
     return draft, enrolment.publish_directories(print_warning) if enrolment else []

@@ -223,6 +223,11 @@ class RecoveryParticipant:
             is_on_other_branch=is_on_other_branch,
             latest_base_round=max((key[1] for key in map(parse_update_key, update_names) if key), default=0),
             has_storage_error=state.storage_error is not None,
+            denial_epochs={
+                peer_id: Epoch(*epoch)
+                for peer_id, epoch in context.messenger.admission.required_epochs.items()
+                if epoch > context.installed_epoch
+            },
             vote=vote,
             has_voted_model=has_voted_model,
             latest_round=latest.round,

@@ -66,6 +66,8 @@ class StoreReport(msgspec.Struct, frozen=True):
     latest_base_round: RoundNumber = 0
     """The highest base round of its update files."""
     has_storage_error: bool = False
+    denial_epochs: dict[PeerId, Epoch] = {}
+    """The required epoch of each peer that has locked it out, if that is above installed_epoch."""
 
     @property
     def is_suspended(self) -> bool:

@@ -56,8 +56,17 @@ async def collect_recovery_status(
 
     Without an order, the old rounds from first_verified_round on are verified, as far as one survey has time for.
     """
-    context = components.context
-    ledger, branches = context.ledger, context.branches
+    return await _survey_members(components, genesis, components.context.ledger, order, first_verified_round)
+
+
+async def _survey_members(
+    components: PeerComponents,
+    genesis: Genesis,
+    ledger: Ledger,
+    order: FreezeOrder | None,
+    first_verified_round: int,
+) -> RecoveryStatus:
+    context, branches = components.context, components.context.branches
     own = find_own_branch(branches, ledger)
     if branches and own is None:
         raise ConflictError(
@@ -87,9 +96,8 @@ async def collect_recovery_status(
     on_branch = [report for report in reports if not _is_on_other_branch(report, ledger, branches)]
     newest = max(on_branch, key=lambda report: report.roster_version)
     if newest.roster_version > ledger.roster.version:
-        raise ConflictError(
-            f"peer {ledger.roster.get_name(newest.peer_id)} has a newer roster than this peer; ask it instead"
-        )
+        later = await _fetch_newer_roster(components, ledger, newest)
+        return await _survey_members(components, genesis, later, order, first_verified_round)
     frozen_epoch = order.epoch if order else None
     plan = create_plan(reports, ledger, frozen_epoch, fork)
     if not ledger.roster.is_quorum(make_bitmap(plan.survivors if own else plan.intact)):
@@ -105,19 +113,10 @@ async def collect_recovery_status(
         )
         if not (own or is_correction):
             check_roster_is_current(context)
-    received = await _call_survivor(
-        components,
-        plan.source,
-        GetParent(plan.voted_record_hash, ledger.round, ledger.roster.version),
-        Checkpoint,
-    )
-    try:
-        parent = ledger.skip_to(received.snapshot, received.changes)
-    except ValueError as error:
-        raise UnavailableError(f"peer {ledger.roster.get_name(plan.source)}: {error}") from None
+    parent = await _fetch_ledger(components, ledger, plan.source, plan.voted_record_hash)
     if leaving := sorted(set(plan.survivors).difference(parent.roster.by_id)):
         plan = create_plan(reports, ledger, frozen_epoch, fork, leaving)
-    plan = _add_denying_members(plan, ledger, context.messenger.admission.required_epochs)
+    plan = _add_denying_members(plan, ledger, reports, context.messenger.admission.required_epochs)
     if plan.model_round is None:
         raise ConflictError("no survivor holds a model, so there is nothing to recover from")
     if plan.is_needed:
@@ -133,13 +132,54 @@ async def collect_recovery_status(
     return RecoveryStatus(plan, msgspec.structs.replace(genesis, checkpoint=parent.to_checkpoint()), model)
 
 
+async def _fetch_ledger(
+    components: PeerComponents, ledger: Ledger, source: int, voted_record_hash: bytes | None
+) -> Ledger:
+    """Return the ledger of source, which descends from ledger, without adopting it. Raises UnavailableError."""
+    request = GetParent(voted_record_hash, ledger.round, ledger.roster.version)
+    received = await _call_survivor(components, source, request, Checkpoint)
+    try:
+        return ledger.skip_to(received.snapshot, received.changes)
+    except ValueError as error:
+        raise UnavailableError(f"peer {ledger.roster.get_name(source)}: {error}") from None
+
+
+async def _fetch_newer_roster(components: PeerComponents, ledger: Ledger, report: StoreReport) -> Ledger:
+    """Return the ledger behind report if a freeze forbids this peer to adopt it, as after a rival recovery.
+
+    Otherwise raise ConflictError. So does a roster with a member that this peer cannot ask, and would take for lost.
+    """
+    context = components.context
+    if report.epoch < context.frozen_epoch and not context.branches:
+        later = await _fetch_ledger(components, ledger, report.peer_id, None)
+        known, roster = context.roster, later.roster
+        are_members_known = all(
+            known.by_id.get(member.id) == member
+            and known.is_outbound_only(member.id) == roster.is_outbound_only(member.id)
+            for member in roster.members
+        )
+        if are_members_known and roster.version > ledger.roster.version:
+            return later
+    raise ConflictError(
+        f"peer {ledger.roster.get_name(report.peer_id)} has a newer roster than this peer; ask it instead"
+    )
+
+
 def _add_denying_members(
-    plan: RecoveryPlan, ledger: Ledger, required_epochs: Mapping[int, EpochValue]
+    plan: RecoveryPlan, ledger: Ledger, reports: list[StoreReport], required_epochs: Mapping[int, EpochValue]
 ) -> RecoveryPlan:
-    """A member on another branch may have locked this peer out, and wait for a higher epoch than the survivors know."""
+    """A member on another branch may have locked the survivors out, and wait for a higher epoch than they require.
+
+    Only some of them may reach it, such as those of its outbound-only site. required_epochs is this peer's, with the
+    denials that have arrived since its own report.
+    """
+    denials = [
+        *required_epochs.items(),
+        *(item for report in reports for item in report.denial_epochs.items()),
+    ]
     epochs = {
         peer_id: Epoch(*epoch)
-        for peer_id, epoch in required_epochs.items()
+        for peer_id, epoch in sorted(denials)  # The highest of each peer is last.
         if peer_id in ledger.roster.by_id
         and peer_id not in plan.survivors
         and epoch > max(ledger.epoch, plan.installed_epoch)
