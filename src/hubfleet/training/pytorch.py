@@ -46,8 +46,20 @@ def export_weights(module: torch.nn.Module) -> dict[str, Array]:
 
 
 def save_initial_model(module: torch.nn.Module, path: str | Path) -> None:
-    """Write a file for `hubfleet init --model`, which declares the buffers and the tied tensors of module."""
-    Path(path).write_bytes(encode_weights(export_weights(module), declare_kinds(module).encode_metadata()))
+    """Write a file for `hubfleet init --model`, which declares the buffers and the tied tensors of module.
+
+    The file has the weights of training mode, in which TorchTrainer loads them. module keeps its modes.
+    """
+    modes = [(submodule, submodule.training) for submodule in module.modules()]
+    if not all(is_training for _, is_training in modes):
+        module.train()
+    try:
+        model = encode_weights(export_weights(module), declare_kinds(module).encode_metadata())
+    finally:
+        for submodule, is_training in modes:
+            if submodule.training != is_training:
+                submodule.train(is_training)
+    Path(path).write_bytes(model)
 
 
 def load_weights(module: torch.nn.Module, weights: Weights) -> None:

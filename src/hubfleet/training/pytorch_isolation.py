@@ -25,6 +25,13 @@ def _list_unsaved_parameters(module: torch.nn.Module) -> list[torch.nn.Parameter
     ]
 
 
+def _has_equal_bits(tensor: torch.Tensor, values: torch.Tensor) -> bool:
+    """Return False for any tensor but a plain one in main memory."""
+    dtype = {1: torch.int8, 2: torch.int16, 4: torch.int32, 8: torch.int64}.get(tensor.element_size())
+    is_plain = type(tensor) is torch.Tensor and tensor.layout is torch.strided and not tensor.is_quantized
+    return bool(dtype and is_plain and tensor.is_cpu and torch.equal(tensor.view(dtype), values.view(dtype)))
+
+
 @contextlib.contextmanager
 def preserve_module(module: torch.nn.Module) -> Iterator[None]:
     """Undo the body's changes to module, except to the parameters of its state_dict, which the caller loads again.
@@ -65,7 +72,8 @@ def preserve_module(module: torch.nn.Module) -> Iterator[None]:
             for name, saved_property in saved_properties.items():
                 setattr(owner_class, name, saved_property)
         for data, values in unsaved_values:
-            data.copy_(values)
+            if not _has_equal_bits(data, values):  # The memory may be mapped read-only.
+                data.copy_(values)
         for tensor, data in tensors:
             tensor.data = data
         for parameter, requires_grad, gradient in gradients:

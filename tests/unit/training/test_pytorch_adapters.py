@@ -2,13 +2,15 @@
 
 import numpy as np
 import pytest
+import safetensors.numpy
 
 torch = pytest.importorskip("torch", reason="the torch extra is not installed")
 
 from torch import nn  # noqa: E402
 from torch.nn.utils import parametrizations, parametrize  # noqa: E402
 
-from hubfleet.training.pytorch import TorchTrainer, export_weights  # noqa: E402
+from hubfleet.training.pytorch import TorchTrainer, export_weights, save_initial_model  # noqa: E402
+from hubfleet.training.pytorch_isolation import preserve_module  # noqa: E402
 from hubfleet.training.trainer import FitContext  # noqa: E402
 
 
@@ -55,6 +57,28 @@ def test_initial_weights_have_no_merged_adapter():
     trainer = TorchTrainer(MergingLayer().eval(), lambda module, context: None)
 
     assert trainer.get_initial_weights()["backbone"].tolist() == [1.0] * 4
+
+
+def test_initial_model_has_no_merged_adapter(tmp_path):
+    module = nn.Sequential(MergingLayer().eval(), nn.Dropout())
+
+    save_initial_model(module, tmp_path / "model")
+
+    assert safetensors.numpy.load_file(tmp_path / "model")["0.backbone"].tolist() == [1.0] * 4
+    assert [item.training for item in module.modules()] == [True, False, True]
+    assert module[0].backbone.tolist() == [1.5] * 4
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16, torch.float8_e4m3fn])
+def test_unchanged_parameter_outside_the_state_dict_is_not_written(monkeypatch, dtype):
+    """It may be mapped read-only, where a write ends the process."""
+    module = nn.Module()
+    module.backbone = nn.Parameter(torch.ones(4).to(dtype), requires_grad=False)
+    module.register_state_dict_post_hook(lambda module, state, *_: state.clear())
+    monkeypatch.setattr(torch.Tensor, "copy_", lambda *arguments: pytest.fail("copy_ was called"))
+
+    with preserve_module(module):
+        pass
 
 
 def test_list_attribute_is_restored_after_evaluate():
