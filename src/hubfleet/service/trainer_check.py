@@ -68,7 +68,8 @@ async def check_trainer(peer: Peer, directory: PeerDirectory, trainer_spec: str)
 
     if not (result := _take_result(path, input_digest)):
         start_time = time.monotonic()
-        error = await _start_trainer(ProcessExecutor(trainer_spec, name, site, settings, layout, fit_context))
+        executor = ProcessExecutor(trainer_spec, name, site, settings, layout, lambda: fit_context)
+        error = await _start_trainer(executor)
         result = _CheckResult(input_digest, time.time(), error)
         if time.monotonic() - start_time > SLOW_START_SECONDS:
             with suppress(OSError):

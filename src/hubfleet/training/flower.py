@@ -103,7 +103,11 @@ class FlowerTrainer:
         return (metrics, sample_count) if convert_count("num_examples", sample_count) else ({}, 0)
 
     def _get_names(self, tensor_count: int) -> list[str]:
-        return self._names or [f"parameter_{index}" for index in range(tensor_count)]
+        return self._names or list_default_names(tensor_count)
+
+
+def list_default_names(tensor_count: int) -> list[str]:
+    return [f"parameter_{index}" for index in range(tensor_count)]
 
 
 def _assign_names(names: Sequence[str], parameters: Sequence[Array]) -> Weights:

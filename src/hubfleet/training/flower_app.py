@@ -15,15 +15,24 @@ from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 from flwr import app as flower
-from flwr.common import Code, GetParametersIns, ndarrays_to_parameters, parameters_to_ndarrays
+from flwr.common import (
+    Code,
+    GetParametersIns,
+    GetParametersRes,
+    Status,
+    ndarrays_to_parameters,
+    parameters_to_ndarrays,
+)
 from flwr.common.config import flatten_dict
 from flwr.compat.common import recorddict_compat as compat
 
 from hubfleet.errors import ConfigurationError
-from hubfleet.model.header import Array
+from hubfleet.model.header import Array, parse_header
+from hubfleet.model.layout import Layout
 from hubfleet.training.fitting import RoundFailedError, describe_error
-from hubfleet.training.flower import FlowerTrainer
+from hubfleet.training.flower import FlowerTrainer, list_default_names
 from hubfleet.training.flower_schedule import (
     MessageTemplate,
     Schedule,
@@ -58,17 +67,35 @@ def _read_project(app: Any) -> tuple[str, dict[str, Any]]:
 
 
 class FlowerAppTrainer:
-    def __init__(self, app: Any, settings: Mapping[str, Any]) -> None:
-        """settings becomes the node_config. Raises ConfigurationError if the app would not train as under Flower."""
+    def __init__(
+        self, app: Any, settings: Mapping[str, Any], layout: Layout | None, context: FitContext | None
+    ) -> None:
+        """settings becomes the node_config. Raises ConfigurationError if the app would not train as under Flower.
+
+        layout is that of the fleet's model, and None while round 0 is created. context has the config to check.
+        """
         server_spec, self._default_config = _read_project(app)
         self._client = (_LegacyClient if app._call else _MessageClient)(app, settings)
+        self._layout = layout
         self._request = ServerRequest(server_spec, {})
-        self._prepare_round(_START_CONTEXT)
+        self._prepare_round(context or _START_CONTEXT)
+        if layout:
+            self._client.check_names(layout.tensor_ranges)
+
+    def _find_parameters(self) -> flower.RecordDict | None:
+        """Return a reply to get_parameters. A box asks no client, which might cache the data of another partition."""
+        if not self._layout:
+            return self._client.find_parameters()
+        tensors = {tensor.name: tensor for tensor in parse_header(self._layout.header).tensors}
+        self._client.check_names(tensors)
+        ordered = (tensors[name] for name in list_default_names(len(tensors)))
+        parameters = ndarrays_to_parameters([np.zeros(item.shape, item.dtype) for item in ordered])
+        return compat.getparametersres_to_recorddict(GetParametersRes(Status(Code.OK, ""), parameters), False)
 
     def _prepare_round(self, context: FitContext) -> None:
         run_config, client = self._default_config | dict(context.config), self._client
         client.set_context(context, run_config)
-        get_parameters = functools.cache(client.find_parameters)
+        get_parameters = functools.cache(self._find_parameters)
         request = dataclasses.replace(self._request, first_round=context.base_round)
         if request.probed_rounds is None or repr(request.run_config) != repr(
             run_config
@@ -80,17 +107,12 @@ class FlowerAppTrainer:
         client.set_schedule(run_server_process(request, get_parameters))
         self._request = request
 
-    def check_fleet_model(self, tensor_names: Collection[str], context: FitContext | None) -> None:
-        """Raise ConfigurationError unless the app can train this model, with the config of context if given."""
-        if context:
-            self._prepare_round(context)
-        self._client.check_names(tensor_names)
-
     def get_initial_weights(self) -> Weights:
         return FlowerTrainer(self._client, names=self._client.names).get_initial_weights()
 
     def fit(self, weights: Weights, context: FitContext) -> FitResult | None:
-        self.check_fleet_model(weights, context)
+        self._prepare_round(context)
+        self._client.check_names(weights)
         self._client.schedule.initial_arrays = None  # Frees a copy of the model.
         if error := self._client.schedule.rounds[context.base_round + 1].error:
             raise RoundFailedError(f"the serverapp fails: {error}")
@@ -117,14 +139,14 @@ class _AppClient:
         self.schedule = schedule
 
     def check_names(self, tensor_names: Collection[str]) -> None:
-        names = self.names or [f"parameter_{index}" for index in range(len(tensor_names))]
+        names = self.names or list_default_names(len(tensor_names))
         if mismatched_names := set(names) ^ set(tensor_names):
             raise ConfigurationError(
                 f"tensor {min(mismatched_names)!r} is in only one of the fleet's model and the app's round 0"
             )
 
     def find_parameters(self) -> flower.RecordDict | None:
-        """Return a valid reply to get_parameters. A fleet that has its round 0 does not need one."""
+        """Return a valid reply to get_parameters, or None."""
         state, self._context.state = self._context.state, flower.RecordDict()
         try:
             with contextlib.suppress(Exception):

@@ -1,9 +1,5 @@
 """Answers a Flower ServerApp with synthetic replies, and checks that each model is their weighted mean."""
 
-import builtins
-import io
-import os
-import sys
 from collections.abc import Callable
 from typing import Any
 
@@ -28,7 +24,19 @@ _DISTINCT_REPLY_COUNT = 2
 class Probe:
     """Each method raises ConfigurationError if the ServerApp does what the fleet would not."""
 
-    def __init__(self, model: flower.ArrayRecord, weight_key: str, clipping_norm: float | None) -> None:
+    def __init__(
+        self,
+        model: flower.ArrayRecord,
+        weight_key: str,
+        clipping_norm: float | None,
+        has_optional_metrics: bool,
+    ) -> None:
+        """With has_optional_metrics, a reply has each metric that the strategy tests for."""
+        self.has_supplied_optional_metric = False
+        self._has_optional_metrics = has_optional_metrics
+        methods = {"__getitem__": _get_metric, "__contains__": lambda *args: self._has_metric(*args)}
+        self._legacy_metrics_class = type("ConfigRecord", (flower.ConfigRecord,), methods)
+        self._metrics_class = type("MetricRecord", (flower.MetricRecord,), methods)
         self.rounds: list[RoundMessages] = []
         self.checked_round_count = 0
         """Of the rounds that have aggregated several replies."""
@@ -67,16 +75,22 @@ class Probe:
         weight, status = node_id**2, Status(Code.OK, "")
         if array_key == "evaluateins.parameters":
             reply = compat.evaluateres_to_recorddict(EvaluateRes(status, 1.0, weight, {}))
-            reply["evaluateres.metrics"] = _LegacyMetrics()
+            reply["evaluateres.metrics"] = self._legacy_metrics_class()
         elif array_key == "fitins.parameters":
             parameters = compat.arrayrecord_to_parameters(self._train_model(node_id, weight), True)
             reply = compat.fitres_to_recorddict(FitRes(status, parameters, weight, {}), False)
-            reply["fitres.metrics"] = _LegacyMetrics()
+            reply["fitres.metrics"] = self._legacy_metrics_class()
         else:
-            reply = flower.RecordDict({"metrics": flower.MetricRecord({self._weight_key: weight})})
+            reply = flower.RecordDict({"metrics": self._metrics_class({self._weight_key: weight})})
             if category == "train":
                 reply[array_key] = self._train_model(node_id, weight)
         return reply
+
+    def _has_metric(self, record: Any, key: str) -> bool:
+        if key in record.__dict__["_data"]:
+            return True
+        self.has_supplied_optional_metric |= self._has_optional_metrics
+        return self._has_optional_metrics
 
     def _train_model(self, node_id: int, weight: int) -> flower.ArrayRecord:
         self._weights[node_id] = weight
@@ -139,7 +153,6 @@ def _get_metric(record: Any, key: str) -> Any:
 
 
 _metric_generator = create_generator("probe metrics")
-_LegacyMetrics = type("_LegacyMetrics", (flower.ConfigRecord,), {"__getitem__": _get_metric})
 
 
 def aggregate_metrics(function: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
@@ -150,22 +163,6 @@ def aggregate_metrics(function: Callable[..., Any], *args: Any, **kwargs: Any) -
         return flower.MetricRecord()
 
 
-def prepare_process(output_directory: str) -> None:
-    """Supply missing metrics, and keep checkpoints of synthetic models from replacing the user's files."""
+def supply_missing_metrics() -> None:
+    """A strategy may also read them from the result of its aggregation function."""
     flower.MetricRecord.__getitem__ = _get_metric
-    os.chdir(output_directory)
-    open_file = builtins.open
-
-    def open_redirected(file: Any, mode: str = "r", *args: Any, **kwargs: Any) -> Any:
-        if not isinstance(file, int) and set(mode) & set("wax"):
-            file = os.path.join(output_directory, "output")
-        return open_file(file, mode, *args, **kwargs)
-
-    builtins.open = io.open = open_redirected
-    for module_name, function_name in (
-        ("torch", "save"),
-        ("safetensors.numpy", "serialize_file"),
-        ("safetensors.torch", "serialize_file"),
-    ):  # These write without Python's open.
-        if module := sys.modules.get(module_name):
-            setattr(module, function_name, lambda *args, **kwargs: None)

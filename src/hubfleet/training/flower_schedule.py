@@ -55,6 +55,8 @@ class ServerRequest:
     probed_rounds: list[RoundMessages] | None = None
     """From round 1. None asks for the probe, which returns them. Otherwise the result is a Schedule."""
     first_round: int = 0
+    has_optional_metrics: bool = True
+    """Of the probe's replies. If the strategy fails on one, the child returns a request without them."""
 
 
 @dataclass
@@ -115,6 +117,8 @@ def run_server_process(request: ServerRequest, get_parameters: Callable[[], flow
             result = ConfigurationError(f"its process has exited with code {process.wait()}")
         finally:
             process.kill()
+    if isinstance(result, ServerRequest):
+        return run_server_process(result, get_parameters)
     if isinstance(result, ConfigurationError):
         raise ConfigurationError(f"the serverapp {request.server_spec} is refused: {result}")
     return result

@@ -5,10 +5,12 @@ no hook for that, so this process patches Flower. It exits inside the ServerApp'
 """
 
 import contextlib
+import dataclasses
 import inspect
 import logging
 import os
 import pkgutil
+import random
 import sys
 import threading
 import time
@@ -32,6 +34,7 @@ from flwr.supercore.task_identity import TaskIdentity
 
 from hubfleet.errors import ConfigurationError
 from hubfleet.training import flower_probe
+from hubfleet.training.file_overlay import FileOverlay
 from hubfleet.training.fitting import describe_error
 from hubfleet.training.flower_bytecode import can_start_again, find_feedback_attributes
 from hubfleet.training.flower_schedule import (
@@ -53,7 +56,11 @@ _PLACEHOLDER = np.zeros(64, np.float32)
 _CLIPPING_STRATEGIES = tuple(
     module.DifferentialPrivacyServerSideFixedClipping for module in (strategies, legacy_strategies)
 )
-_start_strategy = strategies.Strategy.start
+_start_strategy, _sample_clients, _sample_items = (
+    strategies.Strategy.start,
+    SimpleClientManager.sample,
+    random.sample,
+)
 
 
 class _VirtualGrid(Grid):  # type: ignore[misc]
@@ -140,6 +147,16 @@ class _ServerRun:
             name = getattr(workflow.fit_workflow, "__name__", type(workflow.fit_workflow).__name__)
             self._refuse(f"it runs a DefaultWorkflow with {name}, and hubfleet runs only strategies")
 
+        def sample_clients(
+            manager: Any, num_clients: int, min_num_clients: int | None = None, criterion: Any = None
+        ) -> Any:
+            return _sample_clients(manager, min(num_clients, manager.num_available()), 1, criterion)
+
+        def sample_items(population: Any, k: int, *, counts: Any = None) -> Any:
+            return _sample_items(population, k if counts else min(k, len(population)), counts=counts)
+
+        # A strategy may sample more nodes than the grid has.
+        SimpleClientManager.sample, random.sample = sample_clients, sample_items
         strategies.Strategy.start, strategies.Strategy.__getattribute__ = start, get_attribute
         legacy_app.run_fl, DefaultWorkflow.__call__ = self._run_legacy_server, refuse_workflow
         time.sleep = strategies.strategy_utils.sleep = self._grid.skip_sleep  # type: ignore[assignment]
@@ -196,11 +213,12 @@ class _ServerRun:
                 raise ConfigurationError(
                     f"its messages depend on {min(names)!r}, which it sets from results that no box has"
                 )
-            for name, value in vars(item).items():
+            attributes = dict(vars(item))
+            for name, value in attributes.items():
                 if name.startswith("min_") and name.endswith(("_nodes", "_clients")):
-                    setattr(item, name, min(value, self._grid.node_count))
+                    setattr(item, name, min(max(value, 1), self._grid.node_count))
                 elif self._is_probe and name in ("fraction_train", "fraction_fit"):
-                    if not value:
+                    if not value and not attributes.get("min_fit_clients"):  # It overrides fraction_fit.
                         raise ConfigurationError(f"{name} is 0, so it trains no model")
                     setattr(item, name, 1.0)
                 elif name.endswith(("_metrics_aggr_fn", "_metrics_aggregation_fn")) and value:
@@ -222,6 +240,7 @@ class _ServerRun:
             if not self._probe:
                 initial_arrays = None if self._has_client_parameters else self._convert_model(model)
                 model = self._shrink_model(model)
+                FileOverlay(self._temporary_directory).install()  # No checkpoint of these runs is real.
                 if not self._is_probe:
                     self._finish(self._create_schedule(configure, model, others, initial_arrays))
                 self._start_probe(self._convert_model(model))
@@ -251,10 +270,12 @@ class _ServerRun:
         return keys[0] if keys else "num-examples", min(norms, default=None)
 
     def _start_probe(self, model: flower.ArrayRecord) -> None:
-        self._probe = flower_probe.Probe(model, *self._get_aggregation_settings())
+        self._probe = flower_probe.Probe(
+            model, *self._get_aggregation_settings(), self._request.has_optional_metrics
+        )
         affordable_count = _PROBE_BYTES // (model.count_bytes() + _ROUND_OVERHEAD_BYTES)
         self._probe_round_count = max(flower_probe.MIN_ROUND_COUNT, affordable_count)
-        flower_probe.prepare_process(self._temporary_directory)
+        flower_probe.supply_missing_metrics()
 
     def _finish_probe(self, *, is_last_round_complete: bool) -> NoReturn:
         if not self._probe or not self._probe.checked_round_count:
@@ -330,6 +351,8 @@ class _ServerRun:
         except ConfigurationError as error:
             self._refuse(str(error))
         except Exception as error:
+            if self._probe and self._probe.has_supplied_optional_metric:  # The real one may be no number.
+                self._finish(dataclasses.replace(self._request, has_optional_metrics=False))
             if self._probe and 0 < self._app_round_count < len(self._probe.rounds):
                 # The app need not support more rounds than it asks for.
                 self._finish_probe(is_last_round_complete=False)

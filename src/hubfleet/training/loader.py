@@ -19,10 +19,11 @@ from typing import Any, cast
 
 from hubfleet.errors import ConfigurationError
 from hubfleet.model.files import encode_weights, validate_model
+from hubfleet.model.layout import Layout
 from hubfleet.runtime.process_tree import kill_session
 from hubfleet.training.noop import NoopTrainer
 from hubfleet.training.synthetic import SyntheticTrainer, create_initial_weights
-from hubfleet.training.trainer import Trainer, TrainerFactory
+from hubfleet.training.trainer import FitContext, Trainer, TrainerFactory
 
 BUILT_IN_FACTORIES: dict[str, TrainerFactory] = {"synthetic": SyntheticTrainer, "noop": NoopTrainer}
 START_TIMEOUT_SECONDS = 300
@@ -52,8 +53,18 @@ def _is_installed(package: str) -> bool:
     return package in sys.modules or importlib.util.find_spec(package) is not None
 
 
-def load_trainer(spec: str, name: str, site: str, settings: Mapping[str, Any]) -> Trainer:
-    """Import the factory of spec into this process, and call it. Errors of the user's code propagate."""
+def load_trainer(
+    spec: str,
+    name: str,
+    site: str,
+    settings: Mapping[str, Any],
+    layout: Layout | None = None,
+    context: FitContext | None = None,
+) -> Trainer:
+    """Import the factory of spec into this process, and call it. Errors of the user's code propagate.
+
+    A Flower app is checked for the fleet's layout and the config of context, where they are given.
+    """
     validate_trainer_spec(spec)
     if spec in BUILT_IN_FACTORIES:
         return BUILT_IN_FACTORIES[spec](name, site, settings)
@@ -66,7 +77,7 @@ def load_trainer(spec: str, name: str, site: str, settings: Mapping[str, Any]) -
     ):
         from hubfleet.training.flower_app import FlowerAppTrainer
 
-        return FlowerAppTrainer(factory, settings)
+        return FlowerAppTrainer(factory, settings, layout, context)
     if not callable(factory):
         raise ConfigurationError(f"module {module_name!r} has no callable named {factory_name!r}")
     trainer = factory(name, site, settings)

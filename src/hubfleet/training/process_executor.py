@@ -10,7 +10,7 @@ import signal
 import socket
 import subprocess
 import weakref
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Callable, Mapping
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -173,16 +173,17 @@ class ProcessExecutor:
         site: str,
         settings: Mapping[str, Any],
         layout: Layout,
-        start_context: FitContext | None = None,
+        find_start_context: Callable[[], FitContext | None] = lambda: None,
     ) -> None:
-        """Raises ConfigurationError for an invalid limit in settings."""
+        """find_start_context supplies Start.context. Raises ConfigurationError for an invalid limit in settings."""
         try:
             self._limits = msgspec.convert(dict(settings), TrainerLimits)
         except msgspec.ValidationError as error:
             raise ConfigurationError(f"the [trainer] settings are invalid: {error}") from None
         self._start_message = messages.Start(
-            trainer_spec, name, site, tomli_w.dumps(settings), layout.header, layout.kinds, start_context
+            trainer_spec, name, site, tomli_w.dumps(settings), layout.header, layout.kinds
         )
+        self._find_start_context = find_start_context
         self.version = ""
         self.warning: str | None = None
         self._layout = layout
@@ -217,9 +218,10 @@ class ProcessExecutor:
 
     async def _get_worker(self) -> _Worker:
         if self._worker is None:
+            message = msgspec.structs.replace(self._start_message, context=self._find_start_context())
             self._worker = self._create_worker()
             async with self._supervise(self._worker, "start_timeout", self._limits.start_timeout):
-                reply = await self._worker.request(self._start_message)
+                reply = await self._worker.request(message)
                 if not isinstance(reply, messages.Ready):
                     raise _create_reply_error(reply)
                 self.version, self.warning = reply.version, reply.warning

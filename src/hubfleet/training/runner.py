@@ -1,6 +1,7 @@
 """The training loop of a peer: wait for a round, fit, and submit the update."""
 
 import asyncio
+import contextlib
 import functools
 import logging
 import math
@@ -58,7 +59,19 @@ class TrainingRunner:
             create_trainer = functools.partial(load_trainer, trainer_spec, name, site, settings)
             self._executor = ThreadExecutor(create_trainer, peer.layout)
         else:
-            self._executor = ProcessExecutor(trainer_spec, name, site, settings, peer.layout)
+            self._executor = ProcessExecutor(
+                trainer_spec, name, site, settings, peer.layout, self._find_start_context
+            )
+
+    def _create_context(self, base_round: int) -> FitContext:
+        config = self._peer.get_config(base_round)
+        return FitContext(base_round, self._name, self._site, config, *self._peer.get_partition())
+
+    def _find_start_context(self) -> FitContext | None:
+        round_number = self._peer.get_status().round
+        with contextlib.suppress(UnavailableError):
+            return None if round_number is None else self._create_context(round_number)
+        return None
 
     async def run(self) -> None:
         """Run until cancelled."""
@@ -98,8 +111,7 @@ class TrainingRunner:
                 if get_time() < self._restart_time:
                     return False
                 record_hash = self._peer.find_record_hash(base_round)
-                config = self._peer.get_config(base_round)
-                context = FitContext(base_round, self._name, self._site, config, *self._peer.get_partition())
+                context = self._create_context(base_round)
                 # No variable holds the model, so that the executor can release it before the trainer runs.
                 update = await self._executor.fit(await self._peer.get_model(base_round), context)
             self._restart_delay = MIN_RESTART_DELAY_SECONDS

@@ -56,9 +56,8 @@ def _serve_requests(connection: socket.socket, model_fd: int, vector_fd: int) ->
     layout = Layout(start.model_header, start.kinds.statistics, start.kinds.ties)
     model = memoryview(mmap.mmap(model_fd, layout.model_size, access=mmap.ACCESS_READ))
     vector = memoryview(mmap.mmap(vector_fd, layout.vector_size))
-    trainer = load_trainer(start.trainer_spec, start.name, start.site, tomllib.loads(start.settings_toml))
-    if hasattr(trainer, "check_fleet_model"):
-        trainer.check_fleet_model(layout.tensor_ranges.keys(), start.context)
+    settings = tomllib.loads(start.settings_toml)
+    trainer = load_trainer(start.trainer_spec, start.name, start.site, settings, layout, start.context)
     kinds = trainer.get_tensor_kinds() if hasattr(trainer, "get_tensor_kinds") else None
     warning = kinds and describe_contradiction(kinds, start.kinds, layout.tensor_ranges)
     connection.sendall(encode_message(Ready(get_trainer_version(start.trainer_spec), warning)))

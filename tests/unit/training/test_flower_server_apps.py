@@ -22,7 +22,6 @@ from tests.unit.training.flower_projects import (
     create_legacy_source,
     create_message_source,
     load_node,
-    write_project,
 )
 
 CLIPPING = "DifferentialPrivacy{}Clipping(FedAvg({}), {}, {}, 3)"
@@ -107,14 +106,6 @@ server_app = ServerApp()
 def main(grid, context):
     DefaultWorkflow(fit_workflow={})(grid, LegacyContext(context))
 """
-
-
-@pytest.fixture
-def write_app(tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
-    monkeypatch.syspath_prepend(tmp_path)
-    yield lambda source: write_project(tmp_path, source)
-    sys.modules.pop("numpy_project", None)
 
 
 def get_name(expression):
@@ -374,6 +365,8 @@ def test_start_for_a_check_refuses_the_app_for_the_model_and_config_of_the_fleet
 ):
     write_app(create_message_source(strategy))
     layout = Layout(extract_header(encode_weights(dict.fromkeys(names, np.zeros(2)))))
-    executor = ProcessExecutor(SPEC, "peer", "site", {}, layout, FitContext(7, "peer", "site", config))
+    executor = ProcessExecutor(
+        SPEC, "peer", "site", {}, layout, lambda: FitContext(7, "peer", "site", config)
+    )
     with pytest.raises(TrainerError, match=reason):
         asyncio.run(executor.start())

@@ -1,0 +1,196 @@
+"""The check of a Flower app changes neither its client nor its files, and refuses no strategy for its sampling."""
+
+import asyncio
+import contextlib
+import importlib
+
+import numpy as np
+import pytest
+
+from hubfleet.errors import ConfigurationError
+from hubfleet.model.files import encode_weights
+from hubfleet.training.trainer import FitContext
+from tests.unit.training.flower_projects import (
+    SPEC,
+    assert_same_messages,
+    create_legacy_source,
+    create_message_source,
+    load_node,
+)
+from tests.unit.training.test_flower_server_apps import create_override_source
+from tests.unit.training.test_runner import FakePeer, start_runner
+
+CACHING_CLIENT = """
+partitions = []
+
+class Client(Client):
+    def __init__(self, context):
+        partitions.append((context.node_config["partition-id"], context.node_config["num-partitions"]))
+
+    def fit(self, parameters, config):
+        return parameters, 1, dict(zip(("index", "count"), partitions[0]))
+
+class Custom(FedAvg):
+    def configure_fit(self, number, parameters, client_manager):
+        assert [array.shape for array in parameters_to_ndarrays(parameters)] == [(size,) for size in range(1, 13)]
+        return super().configure_fit(number, parameters, client_manager)
+"""
+LEGACY_OVERRIDE = """
+class Custom(FedAvg):
+    def aggregate_fit(self, number, results, failures):
+        for _, result in results:
+            {}
+        return super().aggregate_fit(number, results, failures)
+"""
+
+
+def run_first_round(peer):
+    async def run_scenario():
+        async with start_runner(peer, SPEC):
+            return await peer.run_round(0)
+
+    return asyncio.run(run_scenario())
+
+
+def test_client_is_first_called_with_the_partition_of_its_box(write_app):
+    write_app(create_legacy_source("Custom()", CACHING_CLIENT))
+    peer = FakePeer(encode_weights({f"parameter_{index}": np.zeros(index + 1) for index in range(12)}))
+    peer.get_partition = lambda: (2, 5)
+    assert run_first_round(peer)[2] == {"train_index": (2.0, 1), "train_count": (5.0, 1)}
+
+
+def test_fleet_config_replaces_a_refused_default(write_app):
+    write_app(create_message_source("Krum() if config['lr'] == 0.5 else FedAvg()"))
+    peer = FakePeer(encode_weights({"encoder.weight": np.zeros(2), "head": np.zeros(2)}))
+    peer.get_config = lambda base_round: {"lr": 0.1}
+    assert run_first_round(peer) != "skipped", peer.trainer_error
+
+
+FILE_OPERATIONS = {
+    "write": "np.savez(path, 1); np.save(path.with_name(f'round-{number}'), 1)",
+    "append": "assert path.read_bytes().startswith(b'trained'); open(path, 'ab').write(b'x')",
+    "update": "file = open(path, 'r+b'); assert file.read(2) == b'tr'; file.write(b'x'); file.close()",
+    "descriptor": "os.close(os.open(path, os.O_WRONLY | os.O_TRUNC))",
+    "delete": "[item.unlink() for item in path.parent.glob('*.npz')] or 1 / 0; shutil.rmtree(path.parent)",
+    "rename": "path.with_suffix('.tmp').write_text('x'); os.replace(path.with_suffix('.tmp'), path)",
+    "temporary file": "os.rename(tempfile.NamedTemporaryFile(dir=path.parent, delete=False).name, path)",
+    "copy": "np.save(new := path.with_name('latest.npy'), 7); shutil.copy2(new, path); assert np.load(path) == 7",
+    "directory": "(new := path.parent / str(number) / 'a').mkdir(parents=True); (new / 'b').write_text('x')",
+    "safetensors": "safetensors.numpy.save_file({}, path); assert path.read_bytes() != b'trained'",
+    "torch": "torch.save(7, f=path); assert torch.load(path) == 7",
+}
+
+
+@pytest.mark.parametrize("operation", FILE_OPERATIONS)
+@pytest.mark.parametrize(
+    ("method_name", "is_absolute"), [("configure_train", True), ("aggregate_train", False)]
+)
+def test_strategy_reads_files_but_changes_none(write_app, tmp_path, operation, method_name, is_absolute):
+    imports = "import os, pathlib, shutil, tempfile, safetensors.numpy\n"
+    if operation == "torch":
+        pytest.importorskip("torch")
+        imports += "import torch\n"
+    (path := tmp_path / "outputs" / "best.npz").parent.mkdir()
+    path.write_bytes(b"trained")
+    statement = f"path = pathlib.Path({str(path if is_absolute else path.relative_to(tmp_path))!r}); "
+    write_app(imports + create_override_source(method_name, statement + FILE_OPERATIONS[operation]))
+    load_node()
+    assert {item: item.read_bytes() for item in path.parent.iterdir()} == {path: b"trained"}
+
+
+def test_discarded_checkpoints_take_bounded_space(write_app):
+    """Unlike os.listdir, posix.listdir shows the directory that receives them."""
+    statement = "np.save(f'round-{number}', 1); assert len(posix.listdir()) <= 8"
+    write_app("import posix\nROUND_COUNT = 20\n" + create_override_source("configure_train", statement))
+    load_node()
+
+
+SAMPLING_APPS = {
+    "zero fraction": create_legacy_source("FedAvg(fraction_fit=0.0, min_fit_clients=3, **options)"),
+    "small fraction": create_message_source("FedAvg(fraction_evaluate=0.2, min_evaluate_nodes=0)"),
+    "fixed node count": create_override_source("configure_train", "result = random.sample(result, 9)"),
+    "fixed client count": create_legacy_source(
+        "Custom(**options)", "class Custom(FedAvg):\n num_fit_clients = lambda self, count: (9, 3)"
+    ),
+}
+
+
+@pytest.mark.parametrize("name", SAMPLING_APPS)
+def test_box_trains_and_evaluates_whatever_the_strategy_samples(write_app, name):
+    write_app(SAMPLING_APPS[name])
+    trainer = load_node()
+    trainer.fit(trainer.get_initial_weights(), FitContext(1, "peer", "site"))
+    assert [item[1] for item in importlib.import_module("numpy_project").received] == ["evaluate", "train"]
+
+
+def test_legacy_strategy_that_samples_no_client_is_refused(write_app):
+    write_app(create_legacy_source("FedAvg(fraction_fit=0.0, min_fit_clients=0, **options)"))
+    with pytest.raises(ConfigurationError, match="fraction_fit is 0"):
+        load_node()
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        create_legacy_source(
+            "Custom(**options)",
+            LEGACY_OVERRIDE.format(
+                "if 'quality' in result.metrics: result.num_examples *= result.metrics['quality']"
+            ),
+        ),
+        create_message_source(
+            "Custom()",
+            """
+class Custom(FedAvg):
+    def aggregate_train(self, number, replies):
+        for metrics in (reply.content["metrics"] for reply in replies):
+            if "quality" in metrics:
+                metrics["num-examples"] *= metrics["quality"]
+        return super().aggregate_train(number, replies)
+""",
+        ),
+    ],
+    ids=["client_fn", "message API"],
+)
+def test_weight_from_an_optional_metric_is_refused(write_app, source):
+    write_app(source)
+    with pytest.raises(ConfigurationError, match="not the weighted mean"):
+        load_node()
+
+
+def test_optional_metric_of_another_type_is_accepted(write_app):
+    statement = "if 'report' in result.metrics: print(result.metrics['report'].upper())"
+    write_app(create_legacy_source("Custom(**options)", LEGACY_OVERRIDE.format(statement)))
+    assert_same_messages()
+
+
+UNDETECTED_APPS = {
+    "sampling": create_message_source("FedAvg(fraction_train=0.5)"),
+    "real values": create_legacy_source(
+        "Custom(**options)", LEGACY_OVERRIDE.format("result.num_examples = min(result.num_examples, 60)")
+    ),
+    "late rule": create_legacy_source(
+        "Custom(**options)",
+        LEGACY_OVERRIDE.format("if number > 280: result.num_examples = 1") + "ROUND_COUNT = 290",
+    ),
+    "central evaluation": create_message_source(
+        start="strategy.start(grid, arrays, ROUND_COUNT, train_config=config, "
+        "evaluate_fn=lambda number, arrays: config.update(lr=config['lr'] / 2))"
+    ),
+}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is accepted, and trains another model")
+@pytest.mark.parametrize("name", UNDETECTED_APPS)
+def test_app_beyond_the_probe_matches_flower_or_is_refused(write_app, name):
+    write_app(UNDETECTED_APPS[name])
+    with contextlib.suppress(ConfigurationError):
+        assert_same_messages(importlib.import_module("numpy_project").ROUND_COUNT)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only later calls from Python are redirected")
+def test_log_that_is_open_before_the_start_gets_no_synthetic_result(write_app, tmp_path):
+    source = create_override_source("aggregate_train", "print(result, file=log, flush=True)")
+    write_app("log = open('results.log', 'a')\n" + source)
+    load_node()
+    assert (tmp_path / "results.log").read_text() == ""
