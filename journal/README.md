@@ -19,6 +19,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A round could start new plans for ever](endless-plans.md)
 - [A second late failover defers most updates more often](draft-lost-with-its-hub.md)
 - [A short collect timeout was ignored](short-collect-timeout.md)
+- [A site that returned just before a commit needed two downloads](return-before-a-commit.md)
 - [A site with a slow uplink stayed a hub](hub-with-a-slow-uplink.md)
 - [A slow round without a failover missed P5](slow-round-without-a-failover.md)
 - [A start waited for the dirty data of other programs](start-waited-for-other-programs.md)
@@ -28,6 +29,8 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Coordinators stepped down in turn behind a slow former hub](stall-behind-a-former-hub.md)
 - [Data path](data-path.md)
 - [Failing over in seconds](fast-failover.md)
+- [One slow box in each dialable site left a single hub](slow-boxes-left-one-hub.md)
+- [Round 0 counted a LoRA adapter twice](initial-model-had-a-merged-adapter.md)
 - [Rounds under faults, and the coordinator's cost](rounds-under-faults.md)
 - [Grey failures on 400 peers](grey-failures.md)
 - [Hub election](hub-election.md)
@@ -41,6 +44,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Senders reported healthy hubs as slow](false-slow-hubs.md)
 - [The restart for a new layout overstated the memory, and leaked a model](layout-restart-leaked-a-model.md)
 - [The round as one state machine](round-state-machine.md)
+- [The rule for the last 1% closed empty rounds](last-percent-closed-empty-rounds.md)
 - [Timed training, and rounds that do not wait for the last few](timed-training.md)
 - [Why a withheld promise needs no change of the model](withheld-promise.md)
 
@@ -94,11 +98,14 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 ## Catch-up and dissemination
 
 - [A box that returned alone waited for its site's stopped importers](stopped-importers-delayed-a-catch-up.md)
+- [A cancelled request blocked its source for the rest of a download](cancelled-request-blocked-a-download.md)
+- [A catch-up by deltas waited for round trips](round-trips-of-a-delta-path.md)
 - [A catch-up waited for one congested or lost source](catch-up-waited-for-one-source.md)
 - [A holder's hung disk made other peers answer 503](hung-holder-blocks-search.md)
 - [A large site finds its only path too late (open)](only-path-of-a-large-site.md)
 - [A peer waited for another site's chunk that its own site already had](stuck-duplicate-requests.md)
 - [A peer with a failed disk forwarded no model](failed-bridge-forwards-no-model.md)
+- [A pin delayed a site's catch-up](pin-delayed-the-catch-up.md)
 - [A restarted box imported the model beside its site's delta](model-imported-beside-the-delta.md)
 - [A returning box started again if its site's importer stopped](awaited-import-lost.md)
 - [A returning box waited for the paused peers of its site](catch-up-beside-paused-peers.md)
@@ -162,6 +169,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Erasure-code symbols of every round](erasure-code.md)
 - [Full disks](archive-space.md)
 - [Low disks moved every copy of a round into one site](low-disks-left-one-site.md)
+- [No disk forecast after a higher `--keep-rounds`](forecast-after-a-higher-retention.md)
 - [Periodic scans of the whole history blocked the event loop](scans-of-the-whole-history.md)
 - [Pruning, placement under roster changes, and low disks](retention.md)
 - [Repair, verification and load of the archive](archive-repair.md)
@@ -169,6 +177,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [`status` asked for a prune, and the fleet went on by itself](full-archive-before-the-cleanup.md)
 - [The archive repairs of a site delayed its next round](repairs-delay-a-round.md)
 - [The rounds of pins, config changes and pauses counted as training](unchanged-rounds.md)
+- [The symbols of a returning site delayed its next round](symbols-delayed-a-round.md)
 - [With `--keep-rounds`, a destroyed minority took old records with it](retention-lost-records.md)
 
 ## Disks
@@ -284,6 +293,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [The remedy for an interrupted `recover` destroyed acknowledged updates](frozen-peers-lost-updates.md)
 - [The survivors deleted the last copies of a recent round](survivors-deleted-a-recent-round.md)
 - [The wait for a recovery's copies withheld too much](recovery-withheld-too-much.md)
+- [Two recoveries at once left the fleet frozen](rival-recoveries-left-a-freeze.md)
 - [Two recoveries were ordered by their round numbers](rival-recoveries.md)
 
 ## Founding, restores and moves
@@ -363,6 +373,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 
 ## Upgrades and migrations
 
+- [`upgrade` reported a timeout as a commit](upgrade-timeout-as-success.md)
 - [A box never started after the release of its store was deleted](deleted-release-of-an-absent-box.md)
 - [A command and a peer of different releases](command-formats.md)
 - [A fleet that a newer command had changed could never be upgraded](legacy-changes.md)
@@ -380,6 +391,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 
 ## Trainers and adapters
 
+- [`config set` could not lift the refusal of a Flower app](flower-default-config-was-checked.md)
 - [`config set` replaced a Flower schedule, and weights were rounded](flower-config-and-weights.md)
 - [`evaluate` left three kinds of changes in the module](evaluate-left-changes-behind.md)
 - [A faulty metric in small batches](faulty-metric-in-small-batches.md)
@@ -390,8 +402,11 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A NaN loss stopped a Flower client from training](flower-nan-loss.md)
 - [A parameter was declared as a statistic](parameter-declared-as-a-statistic.md)
 - [A restart subtracted a LoRA adapter from the frozen backbone](mode-change-altered-a-backbone.md)
+- [A weight from an optional metric passed the Flower check](flower-optional-metric.md)
 - [A wrapped Flower strategy lost round 0 and its config](flower-wrapped-strategy.md)
 - [After `resume`, every box trained on the last paused round](training-on-a-paused-round.md)
+- [Any `evaluate` crashed a trainer with a read-only backbone](evaluate-wrote-to-a-mapped-backbone.md)
+- [Every box trained on partition 0](flower-client-called-for-another-partition.md)
 - [Flower apps](flower-apps.md)
 - [A NaN metric ended the documented loop](nan-metric-ended-the-loop.md)
 - [A peer in an unusual environment](process-environment.md)
@@ -400,6 +415,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [An adapter's prefix made a valid metric name too long](prefix-invalidated-a-metric-name.md)
 - [Colliding metric names in the adapters](colliding-metric-names.md)
 - [`fit` runs again for one base round after a restart](fit-repeated-after-restart.md)
+- [Flower strategies were refused for their sampling](flower-sampling-was-refused.md)
 - [Means of more than 64 metric names](metric-names-per-round.md)
 - [`memory_limit_mb` counted a mapped file on a tmpfs](memory-limit-counted-tmpfs-files.md)
 - [Module versions in a state_dict](torch-module-versions.md)
@@ -407,6 +423,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [One error cleared a Flower client's state, and group_id was empty](flower-error-reply.md)
 - [Ordinary input that was refused](ordinary-trainer-input.md)
 - [Restarts after a NaN, and while idle](trainer-restarts.md)
+- [The check of a Flower app replaced and deleted checkpoints](flower-check-changed-files.md)
 - [The limit of a metric followed each site's median](metric-limit-per-site.md)
 - [The metrics of a capped update lost their weight](metric-weight-of-a-capped-update.md)
 - [The process that creates round 0](initial-model-process.md)
@@ -439,6 +456,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A part of the data directory that could not be written went unreported](partial-write-failures-unreported.md)
 - [A peer that could not publish its model called itself healthy](own-disk-error-hidden.md)
 - [A periodic export failed for good](export-without-attribute.md)
+- [A round with a large config could not be exported](export-with-a-large-config.md)
 - [A site with full disks was called unreachable just after a commit](full-disks-shown-as-unreachable.md)
 - [A trainer's NaN put a traceback into the log](nan-logged-a-traceback.md)
 - [A trainer's progress bar corrupted log entries](progress-bar-in-log-lines.md)
