@@ -2,10 +2,12 @@
 
 from collections import Counter
 from dataclasses import replace
+from functools import partial
 
 import msgspec
 import pytest
 
+from hubfleet.archive.pinned_record import PINNED_RECORD_PATH
 from hubfleet.archive.space import WORKING_ROUND_COUNT, compute_round_bytes
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import ALL_SITES, Precision, Settings
@@ -319,3 +321,56 @@ def test_disk_forecast_returns_when_a_higher_keep_rounds_exceeds_the_disk():
 
         simulation.wait_for_round(round_number, simulation.hosts)
         assert host.get_status().rounds_until_disk_full in range(1, 12)
+
+
+def lose_replicas_of_pin(simulation, site, delete_record):
+    """Pin round 2, cut the power of its replicas, and return the other hosts."""
+    run_to_round(simulation, 3)
+    commit_change(simulation, pins={site: 2})
+    hosts = [host for host in simulation.hosts if site in (ALL_SITES, host.site)]
+    wait_for_served_round(simulation, 2, hosts)
+    run_to_round(simulation, 8)
+    simulation.run_until(lambda: len(simulation.list_round_replicas(2)) == 5, 600, "only the archive")
+    for host in hosts if delete_record else ():
+        host.kill()
+        host.disk.run_now(partial(host.disk.remove, PINNED_RECORD_PATH))
+    simulation.start_all()
+    run_to_round(simulation, simulation.history.latest_round + 14)
+    replicas = simulation.list_round_replicas(2)
+    simulation.allow_several_histories()
+    for host in replicas:
+        host.lose_power()
+    simulation.run_for(30)
+    return simulation.list_other_hosts(replicas)
+
+
+@pytest.mark.parametrize("delete_record", [False, True], ids=["new", "migrated"])
+@pytest.mark.parametrize("site", [ALL_SITES, "s2"], ids=["fleet", "site"])
+def test_recovery_keeps_a_pinned_round_that_only_the_stable_paths_have(site, delete_record):
+    with Simulation(replace(FAST_CONFIG, sites=create_sites(3, 3, 3))) as simulation:
+        survivors = lose_replicas_of_pin(simulation, site, delete_record)
+        for host in survivors:
+            host.lose_power()
+            host.start()
+        simulation.run_for(30)
+
+        draft = recover_fleet(simulation, survivors[0])
+
+        assert 2 not in draft.recovery_status.plan.missing_rounds
+        simulation.run_until(
+            lambda: set(survivors) <= set(simulation.list_round_replicas(2)), 300, "copies of round 2"
+        )
+        wiped = next(host for host in survivors if site in (ALL_SITES, host.site))
+        wiped.wipe_disk()
+        wiped.start()
+        wait_for_served_round(simulation, 2, [wiped], timeout=300)
+
+
+def test_recovery_archives_no_overwritten_stable_path():
+    with Simulation(replace(FAST_CONFIG, sites=create_sites(3, 3, 3))) as simulation:
+        survivors = lose_replicas_of_pin(simulation, ALL_SITES, delete_record=False)
+        for host in survivors:
+            host.disk.files.overwrite_file(store.STABLE_PATH, b"damage")
+
+        assert 2 in recover_fleet(simulation, survivors[0]).recovery_status.plan.missing_rounds
+        assert not set(survivors).intersection(simulation.list_round_replicas(2))

@@ -4,9 +4,11 @@ import asyncio
 import logging
 import math
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 
 from hubfleet.archive.pinned_download import PinnedDownload
+from hubfleet.archive.pinned_record import read_pinned_commit, write_pinned_commit
 from hubfleet.components import PeerComponents
 from hubfleet.dissemination.idle_time import MIN_MODEL_BYTES_PER_SECOND
 from hubfleet.dissemination.latest_model import (
@@ -137,6 +139,18 @@ class ModelPublisher:
         self._server.pinned_key = round_number, bytes.fromhex(self.published.model_hash)
         self._server.pinned_buffers = {}
         self._server.schedule_advert()
+        await run_until_first(
+            self._save_pinned_record(self.published), self._wait_for_other_pin(round_number)
+        )
+
+    async def _save_pinned_record(self, published: ModelDescription) -> None:
+        """While no peer has the record, each later round repeats the search."""
+        components, disk, round_number = self._components, self._context.disk, published.round
+        record_hash = bytes.fromhex(published.record_hash)
+        if await disk.run(partial(read_pinned_commit, disk, record_hash)) is None:
+            with suppress(PrunedError, UnavailableError):
+                commit = await components.history.fetch_record(round_number)
+                await disk.run(partial(write_pinned_commit, disk, commit))
 
     async def _wait_for_other_pin(self, round_number: int) -> None:
         await self._context.ledger_changed.wait_until(lambda: self.pinned_round != round_number)

@@ -15,6 +15,7 @@ from contextlib import suppress
 import msgspec
 
 from hubfleet.aggregation.vector_store import UPDATE_DIRECTORY
+from hubfleet.archive.pinned_record import read_pinned_commit
 from hubfleet.components import PeerComponents
 from hubfleet.context import RestartRequiredError
 from hubfleet.dissemination.latest_model import LATEST_MODEL_PATH
@@ -60,8 +61,10 @@ class GetParent(Message, frozen=True):
     """The Checkpoint has only the changes after this roster version. The whole log may exceed a frame."""
 
 
-class RestoreInitialRound(Message, frozen=True):
-    """Answered with whether the peer has archived round 0 from its provisioned files."""
+class RestoreUnstoredRound(Message, frozen=True):
+    """Answered with whether the peer has archived round 0 from its provisioned files, or a pin from its stable path."""
+
+    record_hash: Digest
 
 
 class InstallRecovery(Message, frozen=True):
@@ -93,7 +96,7 @@ class RecoveryParticipant:
         context.epoch_changed.subscribe(self._on_epoch_changed)
         context.messenger.serve(ReportStore, self._serve_report, slot_count=2)
         context.messenger.serve(GetParent, self._serve_parent, slot_count=2)
-        context.messenger.serve(RestoreInitialRound, self._serve_initial_round, slot_count=1)
+        context.messenger.serve(RestoreUnstoredRound, self._serve_unstored_round, slot_count=1)
         context.messenger.serve(InstallRecovery, self._serve_installation, slot_count=1)
 
     def describe_suspension(self) -> str | None:
@@ -240,18 +243,20 @@ class RecoveryParticipant:
         )
         return report, b""
 
+    def _read_published_model(self, manifest: ModelManifest) -> bytes | None:
+        """Return None unless the stable path has that model. Blocks."""
+        with suppress(OSError):
+            if manifest.matches(model := self._context.disk.read(LATEST_MODEL_PATH, 0, manifest.size + 1)):
+                return model
+        return None
+
     async def _verify_model(self, record: EncodedRecord) -> bool:
         """Return whether the store has the model, if necessary after restoring it from the published copy."""
         store, disk, manifest = self._components.store, self._context.disk, record.body.model
         if await store.verify_model(record.round, manifest.sha256):
             return True
-
-        def read_published() -> bytes | None:
-            model = disk.read(LATEST_MODEL_PATH, 0, manifest.size + 1)
-            return model if manifest.matches(model) else None
-
         with suppress(OSError):
-            if (model := await disk.run(read_published)) is not None:
+            if (model := await disk.run(lambda: self._read_published_model(manifest))) is not None:
                 await store.save_model(record.round, manifest.sha256, model)
                 return await store.verify_model(record.round, manifest.sha256)
         return False
@@ -266,24 +271,35 @@ class RecoveryParticipant:
                     return latest, commit.record
         return latest, None
 
-    async def _serve_initial_round(self, sender: int, request: RestoreInitialRound, payload: Buffer) -> Reply:
-        store, commit = self._components.store, Commit(EncodedRecord.decode(self._genesis.record), 0)
-        manifest = commit.record.body.model
-
-        def read_model() -> bytes | None:
+    def _read_unstored_round(self, record_hash: bytes) -> tuple[Commit, bytes] | None:
+        """Blocks."""
+        disk, commit = self._context.disk, Commit(EncodedRecord.decode(self._genesis.record), 0)
+        if commit.record.hash == record_hash:
             with suppress(ConfigurationError):
-                if manifest.matches(model := self._read_initial_model()):
-                    return model
+                if commit.record.body.model.matches(model := self._read_initial_model()):
+                    return commit, model
+        if (pinned := read_pinned_commit(disk, record_hash)) is None:
             return None
+        published = self._read_published_model(pinned.record.body.model)
+        return None if published is None else (pinned, published)
 
-        if (model := await self._context.disk.run(read_model)) is None:
+    async def _serve_unstored_round(
+        self, sender: int, request: RestoreUnstoredRound, payload: Buffer
+    ) -> Reply:
+        store = self._components.store
+        found = await self._context.disk.run(lambda: self._read_unstored_round(request.record_hash))
+        if found is None or store.is_conflicting(found[0]):
             return False, b""
+        commit, model = found
+        sha256 = commit.record.body.model.sha256
         async with self._components.archive.pruner.lock:
-            await store.verify_model(0, manifest.sha256)  # save_model does not replace a file in the index.
-            await store.save_model(0, manifest.sha256, model)
+            # save_model and save_commit do not replace a file in the index.
+            await store.verify_model(commit.round, sha256)
+            await store.read_commit(commit.round, use_cache=False)
+            await store.save_model(commit.round, sha256, model)
             await store.save_commit(commit)
             await store.move_to_archive(commit)
-        return await self._components.history.verify_round(0) is not None, b""
+        return await self._components.history.verify_round(commit.round) is not None, b""
 
     def _find_parent(self, record_hash: bytes | None) -> Ledger | None:
         ledger = self._context.ledger

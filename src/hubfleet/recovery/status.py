@@ -26,7 +26,7 @@ from hubfleet.recovery.plan import (
     list_replicas,
 )
 from hubfleet.recovery.scatter_gather import check_all_running_answered, check_roster_is_current, poll_members
-from hubfleet.recovery.verification import check_migrated_survivors, restore_initial_round, verify_rounds
+from hubfleet.recovery.verification import check_migrated_survivors, restore_unstored_rounds, verify_rounds
 from hubfleet.runtime.tasks import get_time
 from hubfleet.runtime.text import format_list
 from hubfleet.transport.admission import EpochValue
@@ -126,7 +126,7 @@ async def _survey_members(
             _check_freeze_is_possible(reports, ledger, plan.survivors if own else plan.intact)
             replicas = list_replicas([item for item in reports if item.peer_id not in leaving], fork)
             plan = await verify_rounds(components, plan, replicas, first_verified_round)
-        plan = await restore_initial_round(components, plan)
+        plan = await restore_unstored_rounds(components, plan, parent)
     models = {report.held_round: report.held_model for report in on_branch}
     model = models.get(plan.model_round) or parent.record.body.model
     return RecoveryStatus(plan, msgspec.structs.replace(genesis, checkpoint=parent.to_checkpoint()), model)

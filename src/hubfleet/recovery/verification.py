@@ -3,6 +3,7 @@
 import asyncio
 from collections import Counter, deque
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 
 import msgspec
 
@@ -11,8 +12,8 @@ from hubfleet.dissemination.download import VerifyRound
 from hubfleet.dissemination.ledger_transfer import GetRecordHash
 from hubfleet.errors import ConflictError, UnavailableError
 from hubfleet.ledger.ledger import Ledger
-from hubfleet.ledger.record import Digest
-from hubfleet.recovery.participant import RestoreInitialRound
+from hubfleet.ledger.record import Digest, EncodedRecord
+from hubfleet.recovery.participant import RestoreUnstoredRound
 from hubfleet.recovery.plan import RecoveryPlan, StoreReport
 from hubfleet.recovery.scatter_gather import MAX_CONCURRENT_REQUESTS
 from hubfleet.runtime.tasks import get_time, run_concurrently
@@ -60,21 +61,31 @@ async def verify_rounds(
     return msgspec.structs.replace(plan.add_damaged_rounds(damaged_rounds), unverified_rounds=tuple(pending))
 
 
-async def restore_initial_round(components: PeerComponents, plan: RecoveryPlan) -> RecoveryPlan:
-    """If round 0 is missing, return plan after a survivor has stored it from its provisioned files."""
-    hash_seconds = components.store.estimate_hash_seconds()
-    for peer_id in plan.survivors if 0 in plan.missing_rounds else ():
-        try:
-            is_restored, _ = await components.history.call(peer_id, RestoreInitialRound(), bool, hash_seconds)
-        except OSError:
-            continue
-        if is_restored:
-            return msgspec.structs.replace(
-                plan,
-                missing_rounds=plan.missing_rounds[1:],
-                damaged_rounds=tuple(number for number in plan.damaged_rounds if number),
-            )
-    return plan
+async def restore_unstored_rounds(
+    components: PeerComponents, plan: RecoveryPlan, parent: Ledger
+) -> RecoveryPlan:
+    """Return plan after survivors have archived the missing rounds that they have outside their stores."""
+    roster, hash_seconds = parent.roster, components.store.estimate_hash_seconds()
+    initial_hash = EncodedRecord.decode(components.context.genesis.record).hash
+
+    async def restore_round(round_number: int) -> bool:
+        if (record_hash := parent.find_record_hash(round_number) if round_number else initial_hash) is None:
+            return False
+        request = RestoreUnstoredRound(record_hash)
+        for member in (roster.by_id[item] for item in plan.survivors if item in roster.by_id):
+            if round_number in (0, roster.find_pinned_round(member.site)):
+                with suppress(OSError):
+                    if (await components.history.call(member.id, request, bool, hash_seconds))[0]:
+                        return True
+        return False
+
+    candidates = sorted({0, *roster.pins.values()}.intersection(plan.missing_rounds))
+    restored = {number for number in candidates if await restore_round(number)}
+    return msgspec.structs.replace(
+        plan,
+        missing_rounds=[number for number in plan.missing_rounds if number not in restored],
+        damaged_rounds=tuple(number for number in plan.damaged_rounds if number not in restored),
+    )
 
 
 async def check_migrated_survivors(
