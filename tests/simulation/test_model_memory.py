@@ -2,6 +2,7 @@
 
 from contextlib import contextmanager
 from dataclasses import replace
+from functools import partial
 from unittest import mock
 
 import pytest
@@ -115,3 +116,38 @@ def test_fleet_that_cannot_load_its_model_commits_a_rollback(seed):
             assert not any(host.peer.trainer_error for host in hosts)
         limit_memory(hosts, 8)
         restart_hosts(hosts)
+
+
+@pytest.mark.parametrize(
+    "buffer_count",
+    [3, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="no quorum can store the voted model"))],
+)
+@pytest.mark.parametrize("has_parent_model", [False, True])
+def test_rollback_commits_after_the_loss_of_a_peer_during_a_vote(buffer_count, has_parent_model):
+    with run_fleet() as simulation:
+        able, short = simulation.hosts[:5], simulation.hosts[5:]
+        round_number = set_model(simulation, able[0], create_model(simulation, 0.5, EXTRA_COUNT))
+        simulation.wait_for_round(round_number + 1, simulation.hosts)
+        simulation.scheduler.ignored_checkers |= {"P4", "P5"}
+        simulation.workload.is_submitting = False
+        limit_memory(short, buffer_count)
+        restart_hosts(short)
+        if not has_parent_model:
+            simulation.wait_for_round(simulation.history.latest_round + 2, able)
+        lost = []
+
+        def stop_before_vote(host):
+            heartbeat = host.peer.components.follower.heartbeat
+            if heartbeat and heartbeat.proposal and heartbeat.coordinator != host.id and not lost:
+                lost.append(host)
+                simulation.scheduler.call_later(0.0, host.lose_power)
+
+        for host in able[1:]:
+            host.peer.components.follower.heartbeat_received.subscribe(partial(stop_before_vote, host))
+        simulation.run_until(lambda: lost, 300.0, "a proposal")
+
+        set_model(simulation, able[0], simulation.history.models[1], 1)
+
+        simulation.workload.is_submitting = True
+        limit_memory(short, 8)
+        restart_hosts(short)

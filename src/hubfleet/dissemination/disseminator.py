@@ -307,11 +307,16 @@ class ModelDisseminator:
             target = None
         proposals = [proposal] if proposal and proposal.round == ledger.round + 1 else []
         target = self._selector.choose_target(self._download, target, [*proposals, ledger.record])
-        return target if target and self._has_memory(target) else None
+        if target is None or self._has_memory(target):
+            return target
+        # A proposal must commit before any rollback can, and its whole model needs fewer buffers than its delta.
+        target = Target.from_record(proposals[0]) if proposals else None
+        is_missing = target and not self._store.has_model(target.round, target.manifest.sha256)
+        return target if target and is_missing and self._has_memory(target, is_proposal=True) else None
 
-    def _has_memory(self, target: Target) -> bool:
+    def _has_memory(self, target: Target, is_proposal: bool = False) -> bool:
         """The model of a change needs less, since a Replacement that a quorum has voted for must commit."""
-        buffer_count = COPY_BUFFER_COUNT if target.may_be_stored else ROUND_BUFFER_COUNT
+        buffer_count = COPY_BUFFER_COUNT if is_proposal or target.may_be_stored else ROUND_BUFFER_COUNT
         return self._context.memory_limit.has_room((target.parent or target.manifest).size, buffer_count)
 
     def _has_local_copy(self, target: Target) -> bool:
