@@ -181,14 +181,13 @@ class Operator:
             )
 
     async def _wait_for_outcome(self, via: Host, request: Request, skips_drain: bool) -> None:
-        fleet, start_time = self._fleet, self._fleet.now
+        fleet, start_time, progress_states = self._fleet, self._fleet.now, set[str]()
         try:
             while request.round is None and (self.is_waiting or request.outlasts_heal):
                 view = await via.peer.changes.submit(request.signed, POLL_SECONDS, skips_drain)
-                if view.waiting_for != request.waiting_for and str(view.waiting_for).startswith(STAGING_STEP):
-                    start_time = (
-                        fleet.now
-                    )  # As the command's timeout, this one runs from the latest progress.
+                if (state := str(view.waiting_for)).startswith(STAGING_STEP) and state not in progress_states:
+                    progress_states.add(state)
+                    start_time = fleet.now  # The command's timeout also runs from the latest progress.
                 request.round, request.waiting_for, request.heartbeat_time = (
                     view.round,
                     view.waiting_for,

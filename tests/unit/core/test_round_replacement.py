@@ -1,12 +1,14 @@
 """A Replacement of the model in the coordinator's state machine."""
 
 import msgspec
+import pytest
 
 from hubfleet.aggregation.reduction import RoundInputs
 from hubfleet.coordinator.round import Phase
 from hubfleet.ledger.record import ModelManifest
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
 from hubfleet.overlay.plan import CandidateResult
+from hubfleet.transport.channel import RefusedError
 from tests.unit.core.round_script import RESULT, USUAL_FLAGS, RoundScript
 
 MANIFEST = ModelManifest.from_model(b"r" * 64)
@@ -43,3 +45,13 @@ def test_replacement_that_spreads_slowly_is_dropped_within_the_commit_interval()
     script.report_candidate({REPLACED: [5]}, is_advancing=True)
     script.run_for(COMMIT_INTERVAL_SECONDS, until=lambda: script.heartbeat.candidate is None)
     assert COMMIT_INTERVAL_SECONDS - 30 < script.now < COMMIT_INTERVAL_SECONDS
+
+
+def test_round_drops_the_replacement_of_a_lost_source_and_accepts_no_other():
+    script = RoundScript()
+    script.propose_replacement(MANIFEST, source=5)
+    del script.flags[5]
+    script.run_until(lambda: script.phase == Phase.COLLECT)
+    assert script.now < 2 * script.settings.failure_timeout
+    with pytest.raises(RefusedError, match="has not reached a quorum"):
+        script.propose_replacement(ModelManifest.from_model(b"s" * 64), source=4)
