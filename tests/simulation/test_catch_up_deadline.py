@@ -10,6 +10,7 @@ from simulator.deltas import create_delta
 from simulator.large_fleet import scale_flow_control
 from simulator.scenarios.table.common import create_config
 from simulator.traffic import record_transfers
+from simulator.violation import Violation
 from tests.simulation.test_controls import wait_for_served_round
 
 MODEL_BYTES = 8e6
@@ -135,6 +136,35 @@ def test_symbols_of_a_whole_site_do_not_delay_a_new_round():
 
         assert measure_max_lag(simulation, site, 4) < download_seconds + 10
         assert not any(refresh.done() for refresh in refreshes)
+
+
+FEW_SOURCES = pytest.mark.xfail(
+    raises=Violation, strict=True, reason="each source gets two requests at a time"
+)
+
+
+@pytest.mark.parametrize("other_site_count", [4, pytest.param(2, marks=FEW_SOURCES)])
+def test_large_model_arrives_in_time_at_a_round_trip_of_600_ms(other_site_count):
+    """The link carries the model in 16 s. Two requests in each round trip would need 115 s."""
+    other_sites = [Site(2, 500.0, 500.0, round_trip_time=0.001)] * other_site_count
+    config = create_config(
+        (Site(1, 100.0, 200.0, round_trip_time=1.2), *other_sites),
+        Settings(300.0, 100.0),
+        chunk_count=382,
+        coordinates_per_peer=640,
+        scaled_model_bytes=400e6,
+        latency_jitter=0.05,
+    )
+    with scale_flow_control(config.byte_scale), Simulation(config) as simulation:
+        returning, *others = simulation.hosts
+        simulation.start_all()
+        simulation.wait_for_round(1, others)
+        returning.kill()
+        simulation.wait_for_round(3, others)
+
+        returning.start()
+
+        assert simulation.wait_for_round(3, [returning]) < 60
 
 
 @pytest.mark.parametrize(("site_size", "round_trip_time"), [(1, 0.07), (1, 0.6), (3, 0.6)])

@@ -7,6 +7,7 @@ import asyncio
 import enum
 import math
 from collections import Counter
+from collections.abc import Callable
 from typing import ClassVar, TypeVar
 
 import msgspec
@@ -71,6 +72,8 @@ class TrafficCounters:
         self.sent_bytes_by_peer = Counter[int]()
         self.received_bytes_by_peer = Counter[int]()
         """Both since the monitoring last cleared them."""
+        self.note_reply: Callable[[int, float], None] = lambda peer_id, seconds: None
+        """Is told how long each successful request without a bulk transfer took."""
 
 
 class Channel:
@@ -181,6 +184,8 @@ class Channel:
             # Close only after the last request, which may have a longer timeout for a large reply.
             if self.has_timed_out and not self._pending:
                 self.close()
+        if not (request.has_bulk_response or len(payload) or len(response_payload)):
+            self._counters.note_reply(self.peer_id, loop.time() - start_time)
         return decode_response(body, response_type), response_payload
 
     def resolve(self, envelope: Envelope, payload: Buffer) -> None:

@@ -16,6 +16,8 @@ from hubfleet.runtime.tasks import Signal, get_time
 
 TARGET_DELAY = 0.5
 CONGESTED_DELAY = 2.0
+MAX_ROUND_TRIP_SECONDS = 0.8
+"""Of a satellite link. If no reply was faster, they have all waited in a queue."""
 MIN_WINDOW_BYTES = 128 * 2**10
 MIN_SMALL_MODEL_WINDOW_BYTES = 16 * 2**10
 MAX_WINDOW_BYTES = 8 * 2**20
@@ -45,6 +47,7 @@ class Pacer:
         )
         self.window_bytes = float(initial_window_bytes or 2 * MIN_WINDOW_BYTES)
         self._bytes_per_second = INITIAL_BYTES_PER_SECOND
+        self._min_round_trip_seconds = math.inf
         self._in_flight_bytes = 0
         self._in_flight_counts: Counter[Priority] = Counter()
         self._queues: defaultdict[Priority, list[tuple[int, int]]] = defaultdict(list)
@@ -90,7 +93,13 @@ class Pacer:
         self._in_flight_counts[priority] -= 1
         self._changed.notify()
 
+    def note_round_trip(self, seconds: float) -> None:
+        self._min_round_trip_seconds = min(self._min_round_trip_seconds, seconds)
+
     def _adjust_window(self, size: int, delay: float) -> None:
+        if self._min_round_trip_seconds <= MAX_ROUND_TRIP_SECONDS:
+            # Latency counts for at most half of TARGET_DELAY, since no smaller window would shorten it.
+            delay -= max(0.0, self._min_round_trip_seconds - TARGET_DELAY / 2)
         # A long round trip alone must not shrink the window below MIN_WINDOW_BYTES.
         window_bytes, min_bytes = self.window_bytes, min(self.window_bytes, MIN_WINDOW_BYTES)
         if delay > CONGESTED_DELAY:

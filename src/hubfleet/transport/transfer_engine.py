@@ -37,6 +37,12 @@ class TransferEngine:
         self._messenger = messenger
         self._is_in_site = is_in_site
         self._overdue_times: dict[int, float] = {}
+        messenger.counters.note_reply = self._note_reply
+
+    def _note_reply(self, peer_id: int, seconds: float) -> None:
+        """The fastest reply from any other site shows the latency of this site's link."""
+        if not self._is_in_site(peer_id):
+            self.wan_downlink.note_round_trip(seconds)
 
     def note_overdue_reply(self, source: int) -> None:
         if self._is_in_site(source):

@@ -1,6 +1,7 @@
 import asyncio
 from collections import deque
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
@@ -50,7 +51,7 @@ def test_window_converges_to_the_target_delay_and_measures_the_link(clock, bytes
     [(80e6, 500, 3_125_000), (80e6, 30, 2**18), (80e6, 0, 2**18), (1e6, 500, 2**18), (1e9, 10_000, 2**23)],
 )
 def test_first_download_window_follows_the_stated_rate(model_size, downlink_mbit, expected_bytes):
-    engine = TransferEngine(None, lambda peer_id: False, model_size, downlink_mbit)
+    engine = TransferEngine(Mock(), lambda peer_id: False, model_size, downlink_mbit)
 
     assert engine.wan_downlink.window_bytes == expected_bytes
 
