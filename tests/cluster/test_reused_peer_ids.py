@@ -182,6 +182,7 @@ def test_new_peer_of_a_recovery_by_removed_peers_stops_the_fleet_until_one_more_
     )
 
     assert "a later recovery has taken effect" in output and "locked out for good" not in output
+    assert "Repeat any recent removal, replacement or certificate renewal" in output
     fleet.wait_until_voting(*LOST)
     assert [view.record_hash for view in map(fleet.clients[LOST[0]].get_round, range(3))] == history
 

@@ -78,11 +78,12 @@ def recover_fleet(
         draft, directories = _run_recovery(
             client, admin, draft, rows, output_directory, abandons_newer_history
         )
-    revoked_keys = draft.list_revoked_keys(abandons_newer_history)
     if as_json:
+        revoked_keys = draft.list_revoked_keys(abandons_newer_history)
         print_json(_build_report(draft, is_confirmed, directories) | {"revoked_keys": revoked_keys})
     else:
-        print("\n".join(map(escape_text, _describe_recovery(draft, is_confirmed, directories, revoked_keys))))
+        lines = _describe_recovery(draft, is_confirmed, directories, abandons_newer_history)
+        print("\n".join(map(escape_text, lines)))
 
 
 def _print_progress(round_count: int) -> None:
@@ -214,7 +215,7 @@ def _build_report(draft: RecoveryDraft, is_recovered: bool, directories: Sequenc
 
 
 def _describe_recovery(
-    draft: RecoveryDraft, is_recovered: bool, directories: Sequence[Path], revoked_keys: Sequence[str]
+    draft: RecoveryDraft, is_recovered: bool, directories: Sequence[Path], abandons_newer_history: bool
 ) -> Iterator[str]:
     plan, parent, edit = draft.recovery_status.plan, draft.parent, draft.edit
     yield (
@@ -252,7 +253,12 @@ def _describe_recovery(
     elif absent := set(parent.roster.by_id).difference(plan.survivors):
         names = sorted(parent.roster.list_names(absent))
         yield f"Absent, and still members: {_format_list(names)}. `hubfleet members remove` removes lost ones."
-    if revoked_keys:
+    if draft.may_abandon_changes(abandons_newer_history):
+        yield (
+            f"Any change after roster version {parent.roster.version} is undone, and so are its lockouts. "
+            "Repeat any recent removal, replacement or certificate renewal of a box that stays a member."
+        )
+    if revoked_keys := draft.list_revoked_keys(abandons_newer_history):
         yield (
             f"Revoked, as an abandoned round may have done: the signing keys {_format_list(revoked_keys)}. "
             "`hubfleet keys issue` replaces them."

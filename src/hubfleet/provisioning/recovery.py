@@ -93,12 +93,14 @@ class RecoveryDraft:
             and plan.installed_epoch <= self.parent.epoch
         )
 
+    def may_abandon_changes(self, abandons_newer_history: bool) -> bool:
+        return not self.is_history_complete or bool(self.recovery_status.plan.fork) or abandons_newer_history
+
     def list_revoked_keys(self, abandons_newer_history: bool) -> list[str]:
         """Return the names of the signing keys that the recovery revokes: all, if it may abandon a revocation."""
-        is_complete = self.is_history_complete and not (
-            self.recovery_status.plan.fork or abandons_newer_history
+        return (
+            list(self.parent.roster.signing_keys) if self.may_abandon_changes(abandons_newer_history) else []
         )
-        return [] if is_complete else list(self.parent.roster.signing_keys)
 
     def check_history_is_newest(self, record: AdminRecord) -> None:
         """Raise ConflictError if the admin directory or a survivor knows of a roster that parent lacks."""
