@@ -3,12 +3,14 @@
 import numpy as np
 import pytest
 
+from hubfleet.api.admin_client import AdminClient
 from hubfleet.cli.tie_check import find_undeclared_ties
 from hubfleet.model.files import encode_weights
 from hubfleet.model.header import extract_header
 from hubfleet.model.kinds import TensorKinds
 from hubfleet.model.layout import Layout
 from hubfleet.model.ties import View
+from hubfleet.provisioning.admin import AdminDirectory
 from tests.cluster.admin_commands import run_as_admin
 from tests.cluster.test_controls import commit
 
@@ -48,3 +50,34 @@ def test_switch_is_refused_until_the_ties_are_declared_or_denied(create_workload
     path.write_bytes(encode_weights(weights, TensorKinds((), TIES).encode_metadata()))
     commit(fleet, "model", "set", "--file", path)
     assert commit(fleet, *SWITCH)
+
+
+def test_model_from_before_the_declaration_keeps_the_ties_that_hold_in_it(create_workload, tmp_path):
+    fleet, path = create_workload().fleet, tmp_path / "model.safetensors"
+    equal = {"embedding": MATRIX, "head": MATRIX}
+
+    def set_file(weights, kinds=None):
+        path.write_bytes(encode_weights(weights, kinds and kinds.encode_metadata()))
+        return commit(fleet, "model", "set", "--file", path)
+
+    def read_ties():
+        return client.get_ledger().find_model_format(genesis).ties
+
+    client = AdminClient.from_peer_directory(fleet.get_peer_directory(fleet.names[0]))
+    genesis = AdminDirectory(fleet.directory / "fleet" / "admin").read_genesis()
+    separate_round = set_file({"embedding": MATRIX, "head": -MATRIX})
+    undeclared_round = set_file(equal)
+    set_file(equal, TensorKinds((), TIES))
+
+    commit(fleet, "model", "set", "--round", undeclared_round)
+    assert read_ties() == TIES
+    set_file(dict.fromkeys(equal, 2 * MATRIX))
+    assert read_ties() == TIES
+    commit(fleet, "model", "set", "--round", separate_round)
+    assert read_ties() == ()
+    commit(fleet, "model", "set", "--round", undeclared_round)
+    assert read_ties() == TIES
+    set_file(equal, TensorKinds(()))
+    assert read_ties() == ()
+    set_file(equal)
+    assert read_ties() == ()

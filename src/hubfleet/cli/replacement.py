@@ -2,6 +2,7 @@
 
 import hashlib
 import time
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated
 
@@ -16,8 +17,14 @@ from hubfleet.cli.roster_warnings import iterate_warnings
 from hubfleet.errors import ConfigurationError, UnavailableError
 from hubfleet.ledger.replacement import ModelFormat, Replacement
 from hubfleet.model.files import decode_file, validate_model
-from hubfleet.model.header import extract_header, is_float_dtype
-from hubfleet.model.kinds import read_declaration, resolve_kinds
+from hubfleet.model.header import extract_header, is_float_dtype, parse_header
+from hubfleet.model.kinds import (
+    DECLARATION_KEY,
+    TensorKinds,
+    read_declaration,
+    resolve_kinds,
+    select_intact_ties,
+)
 from hubfleet.runtime.text import format_list
 
 
@@ -39,9 +46,9 @@ def set_model(
     model = read_model_file(path) if path else client.get_model_file(source_round or 0)
     ledger = command.ledger
     current = ledger.find_model_format(genesis)
+    rounds = (0, *ledger.roster.replacement_rounds)[::-1]
     if source_round is None:
         validate_model(model)
-        rounds = reversed((0, *ledger.roster.replacement_rounds))
         formats = ((number, ledger.find_model_format(genesis, number)) for number in rounds)
         header = extract_header(model)
         format_round, earlier = next((item for item in formats if item[1].header == header), (None, None))
@@ -50,6 +57,10 @@ def set_model(
         format_round, earlier = (
             source_round,
             (model_format := ledger.find_model_format(genesis, source_round)),
+        )
+    if not (model_format.ties or (path and _has_declaration(model))):
+        model_format = _add_ties(
+            model, model_format, (ledger.find_model_format(genesis, item) for item in rounds)
         )
     layout, sha256 = model_format.create_layout(), hashlib.sha256(model).digest()
     stored_format = format_round if format_round is not None and model_format == earlier else model_format
@@ -70,7 +81,7 @@ def set_model(
     print(
         f"Round {round_number} has the model of {path or f'round {source_round}'} (SHA-256 {sha256.hex()})."
     )
-    if path:
+    if path or model_format != earlier:
         print_kinds(layout.kinds)
     if ledger.roster.pins:
         print("Pinned boxes keep their round until `hubfleet model pin` or `hubfleet model unpin`.")
@@ -88,6 +99,26 @@ def _wait_for_restart(client: AdminClient, timeout: float) -> None:
                 print_warning(f"the model is committed, but after {timeout:g} s {error}")
                 return
             time.sleep(POLL_SECONDS)
+
+
+def _has_declaration(header: bytes) -> bool:
+    return DECLARATION_KEY in parse_header(header).metadata
+
+
+def _add_ties(model: bytes, model_format: ModelFormat, formats: Iterable[ModelFormat]) -> ModelFormat:
+    """Keep the ties of the latest declaration about the tensors of model, if its values have them.
+
+    model may be from before that declaration, and untied copies would be rounded apart. formats begins with the latest.
+    """
+    names = {tensor.name for tensor in parse_header(model).tensors}
+    for item in formats:
+        is_related = any(tensor.name in names for tensor in parse_header(item.header).tensors)
+        if is_related and (item.ties or _has_declaration(item.header)):
+            if not (ties := select_intact_ties(item.ties, model)):
+                break
+            kinds = TensorKinds(ties=ties).extend_statistics(model_format.create_layout().statistics)
+            return ModelFormat(model_format.header, kinds.statistics, ties)
+    return model_format
 
 
 def _select_float_tensors(model: bytes, names: frozenset[str]) -> set[str]:

@@ -3,6 +3,7 @@
 import json
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
 from fnmatch import fnmatchcase
 from typing import Self
 
@@ -118,6 +119,16 @@ def resolve_kinds(model: Buffer, patterns: Sequence[str] = ()) -> TensorKinds:
             )
         statistics += matches
     return declared.extend_statistics(statistics)
+
+
+def select_intact_ties(ties: Iterable[Tie], model: Buffer) -> tuple[Tie, ...]:
+    """Return those of ties that the valid model file could declare."""
+    tensors, intact_ties = decode_file(model), []
+    for tie in ties:
+        with suppress(ValueError):
+            _check_declaration(TensorKinds(ties=(tie,)), tensors)
+            intact_ties.append(tie)
+    return tuple(intact_ties)
 
 
 def describe_contradiction(own: TensorKinds, fleet: TensorKinds, names: Iterable[str]) -> str | None:
