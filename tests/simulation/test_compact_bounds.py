@@ -5,6 +5,7 @@ from operator import methodcaller
 import numpy as np
 import pytest
 
+from hubfleet.ledger.ranking import shuffle_peers
 from hubfleet.ledger.roster import Precision
 from hubfleet.model.files import decode_file
 from tests.simulation.test_unusual_deltas import run_fleet, submit_delta
@@ -17,8 +18,14 @@ def run_round(simulation, base_round, deltas, sample_counts):
     """Return the change of the round that includes one of deltas from each host."""
     for host, delta, count in zip(simulation.hosts, deltas, sample_counts, strict=True):
         submit_delta(simulation, host, {"weight": delta.astype(np.float32)}, base_round, count)
-    simulation.wait_for_round(base_round + 1, simulation.hosts)
-    assert len(simulation.call_peer(host, methodcaller("get_round", base_round + 1)).updates) == len(deltas)
+    return read_change(simulation, base_round)
+
+
+def read_change(simulation, base_round):
+    """Return the change of the round after base_round, which must have an update from each host."""
+    simulation.wait_for_round(base_round + 1, hosts := simulation.hosts)
+    host = hosts[-1]
+    assert len(simulation.call_peer(host, methodcaller("get_round", base_round + 1)).updates) == len(hosts)
     parent, model = (
         decode_file(simulation.call_peer(host, methodcaller("get_model", base_round + index)))
         for index in (0, 1)
@@ -51,6 +58,37 @@ def test_error_is_below_half_of_the_change_when_small_sites_have_most_samples(
             mean = np.average(deltas, axis=0, weights=counts)
             error = run_round(simulation, base_round, deltas, counts) - mean
             assert np.linalg.norm(error) < 0.5 * np.linalg.norm(mean)
+
+
+@pytest.mark.parametrize("site_sizes", [(3, 3), (3, 3, 3), (2, 2), (5, 1), (7, 7)], ids=str)
+def test_error_is_below_half_of_the_change_for_updates_of_one_magnitude(monkeypatch, site_sizes):
+    deltas = 1e-3 * np.random.default_rng(0).choice([-1, 1], (sum(site_sizes), VALUE_COUNT))
+    with run_fleet(monkeypatch, WEIGHTS, Precision.COMPACT, site_sizes) as simulation:
+        error = run_round(simulation, 0, deltas, [10] * len(deltas)) - deltas.mean(axis=0)
+    assert np.linalg.norm(error) < 0.5 * np.linalg.norm(deltas.mean(axis=0))
+
+
+def test_batch_that_returns_to_a_paused_relay_gets_the_step_of_a_site_once(monkeypatch):
+    deltas = np.random.default_rng(0).normal(0, 1e-3, (7, VALUE_COUNT)).astype(np.float32)
+    deltas[3:] = 0
+    with run_fleet(monkeypatch, WEIGHTS, Precision.COMPACT, (3, 2, 2)) as simulation:
+        hosts = simulation.hosts
+        root, *senders = (hosts[index] for index in shuffle_peers([0, 1, 2], 0))
+        simulation.partition(hosts[:3], hosts[3:])  # The upload that bypasses root makes no progress.
+        root.pause()
+        for host in senders:
+            submit_delta(simulation, host, {"weight": deltas[host.id]})
+        simulation.run_for(3.0)
+        root.resume()
+        simulation.run_for(6.0)
+        submit_delta(simulation, root, {"weight": deltas[root.id]})
+        simulation.run_for(3.0)
+        simulation.heal_all()
+        simulation.run_for(30.0)
+        for host in hosts[3:]:
+            submit_delta(simulation, host, {"weight": deltas[host.id]})
+        error = read_change(simulation, 0) - deltas.mean(axis=0)
+    assert np.linalg.norm(error) < 0.5 * np.linalg.norm(deltas.mean(axis=0))
 
 
 @pytest.mark.parametrize("norm", [0.999, 100.0])

@@ -313,7 +313,16 @@ class Relay:
     async def _send(
         self, vector: WeightedSum, output: _Output, is_root: bool, on_delivered: Callable[[], None]
     ) -> list[UpdateKey]:
-        group = output.group
+        group, relayed = output.group, None if is_root and vector.rounded_chunks else vector
+
+        async def encode_for_relay() -> WeightedSum:
+            """The site's root rounds what it receives, and two roundings with its step would exceed the error limit."""
+            nonlocal relayed
+            relayed = relayed or await WeightedSum.from_entries(output.inputs).encode(
+                self._vector_store, self._choose_step_ratio(output, is_root=False)
+            )
+            return relayed
+
         if is_root and output.after:
             # The site's ordinary updates get the uplink first.
             await self._admitted_changed.wait_until(
@@ -327,7 +336,7 @@ class Relay:
             result: list[UpdateKey] | None = await run_until_first(
                 upload.run(on_delivered),
                 self._replica_client.wait_for_relay(
-                    vector,
+                    encode_for_relay,
                     VectorKind.BATCH,
                     bypassed,
                     lambda: 0 if output.is_delivered else upload.remaining_share,
@@ -339,7 +348,7 @@ class Relay:
         # When nobody is left upstream, this peer is the root, and waits for the whole site instead.
         while upstream := self._routes.get_tree(group[0]).list_upstream(self._routes.get_skipped()):
             if conflicts := await self._replica_client.keep_vector(
-                vector, VectorKind.BATCH, upstream, lambda replica: on_delivered()
+                await encode_for_relay(), VectorKind.BATCH, upstream, lambda replica: on_delivered()
             ):
                 return conflicts
         return []

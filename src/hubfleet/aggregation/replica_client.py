@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from typing import NoReturn
 
@@ -121,7 +121,7 @@ class ReplicaClient:
 
     async def wait_for_relay(
         self,
-        vector: WeightedSum,
+        get_vector: Callable[[], Awaitable[WeightedSum]],
         kind: VectorKind,
         relays: Sequence[int],
         get_remaining_share: Callable[[], float],
@@ -139,7 +139,7 @@ class ReplicaClient:
             await asyncio.sleep(self._context.heartbeat_interval)
             if is_early() and relay not in routes.get_absent_peers():
                 with suppress(OSError):
-                    await self.copy_vector(vector, kind, [relay])
+                    await self.copy_vector(vector := await get_vector(), kind, [relay])
                     start_time = get_time()
                     await self.copy_vector(
                         vector, kind, [relay]

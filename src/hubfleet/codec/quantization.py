@@ -1,7 +1,8 @@
 """Unbiased rounding to integer multiples of a step, and the steps of the compact precision.
 
 A step ratio is a step divided by the RMS of the values that it rounds. The expected squared error of a value is
-at most a quarter of the squared step, and usually a sixth. See journal/chunk-format.md.
+at most a quarter of the squared step, and usually a sixth. Values with a larger one get a finer step.
+See journal/chunk-format.md.
 """
 
 import functools
@@ -19,6 +20,11 @@ RELAY_STEP_RATIO = 0.125
 SITE_STEP_RATIO = 1.0
 """The same for every site, since any batch can dominate its round. See journal/compact-error-above-half.md."""
 CHANGE_STEP_RATIO = 0.5
+MAX_VARIANCE_RATIO = 0.174
+"""The mean squared error of a rounding over the square of compute_step. Up to this, the error of a round with the
+step ratios above is below half of its change."""
+VARIANCE_SAMPLE_COUNT = 4096
+"""For smooth values, MAX_VARIANCE_RATIO is then 6 standard errors above the sample's 1/6."""
 MAX_NORM_GROWTH = 1.25
 """Of a delta, through all roundings of a round. It is usually 1.1, and its expectation is at most 1.17."""
 MIN_AVERAGED_VALUE_COUNT = 1024
@@ -48,6 +54,14 @@ def compute_step(values: Array, step_ratio: float) -> float:
     return norm * max(step_ratio / math.sqrt(max(len(values), MIN_AVERAGED_VALUE_COUNT)), 2 / MAX_CODE)
 
 
+def _estimate_variance_ratio(values: Array, step: float) -> float:
+    """Return the expected squared error of a value, over the squared step. It does not depend on the dither."""
+    # An odd stride visits every column of a matrix whose width is a power of 2.
+    fractions = values[:: len(values) // VARIANCE_SAMPLE_COUNT | 1] * (1 / _truncate_step(step))
+    fractions -= np.floor(fractions)
+    return float(fractions.dot(1 - fractions)) / len(fractions)
+
+
 def choose_step(values: Array, step_ratio: float) -> float | None:
     """Return a step, or None if values are too small or too large to round.
 
@@ -55,6 +69,12 @@ def choose_step(values: Array, step_ratio: float) -> float | None:
     """
     if not MIN_STEP <= (step := compute_step(values, step_ratio)) <= MAX_STEP:
         return None
+    if _estimate_variance_ratio(values, step) > MAX_VARIANCE_RATIO:
+        step = max(MIN_STEP, step * math.sqrt(4 * MAX_VARIANCE_RATIO))  # No values exceed the limit with it.
+    return _truncate_step(step)
+
+
+def _truncate_step(step: float) -> float:
     return float((np.float32(step).view(np.uint32) & _STEP_MASK).view(np.float32))
 
 

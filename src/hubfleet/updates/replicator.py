@@ -211,6 +211,9 @@ class UpdateReplicator:
                 else 1 - sent_count / max(1, len(entry.chunk_layout.blocks))
             )
 
+        async def get_vector() -> WeightedSum:
+            return vector
+
         routes, vector = self._routes, WeightedSum.from_entries([entry])
         relays = routes.get_tree(entry.manifest.base_round).list_replicas(set())
         bypassed = (
@@ -219,6 +222,6 @@ class UpdateReplicator:
         await run_until_first(
             repeat_offer(),
             self.changed.wait_until(must_stop),
-            self._replica_client.wait_for_relay(vector, VectorKind.UPDATE, bypassed, get_remaining_share),
+            self._replica_client.wait_for_relay(get_vector, VectorKind.UPDATE, bypassed, get_remaining_share),
         )
         return self._confirmed_times.pop(entry, None) is not None

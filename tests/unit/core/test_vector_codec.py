@@ -106,6 +106,14 @@ def test_roundings_of_one_batch_stay_within_half_of_its_norm_and_within_the_grow
         assert np.linalg.norm(rounded) < MAX_NORM_GROWTH * np.linalg.norm(values)
 
 
+@pytest.mark.parametrize("seed", range(40))
+def test_error_of_values_with_few_magnitudes_is_at_most_that_of_smooth_values(seed):
+    rng = np.random.default_rng(seed)
+    values = rng.choice(rng.standard_normal(2 + seed % 3), 65_536).astype(np.float32)
+    step, codes = choose_step(values, SITE_STEP_RATIO), np.empty(len(values), np.int16)
+    assert round_values(values, step, rng, codes) < 0.18 * values.dot(values)
+
+
 @pytest.mark.parametrize(("name", "error"), [("bias", 1e-6), ("variance", 1e-6), ("kernel", 0.1)])
 def test_wrong_value_in_a_sum_of_rounded_updates_is_found_if_it_exceeds_the_rounding(
     monkeypatch, name, error
