@@ -367,12 +367,10 @@ def test_wiped_owner_accepts_the_repeated_request_of_an_old_deferred_update(monk
         base_round = parse_update_key(update_id)[1]
         run_rounds(simulation, 20)
         replace_store(simulation, owner)
-
-        with pytest.raises(UnavailableError, match="cannot rule out that another member still holds one"):
-            submit_update(simulation, owner, base_round)
         replica.start()
         run_rounds(simulation, 2)
         assert get_state(simulation, update_id).state == "deferred"
+
         assert submit_update(simulation, owner, base_round) == update_id
 
         assert owner.disk.files.read_durable(store.get_update_path(update_id))
@@ -394,3 +392,40 @@ def test_wiped_owner_takes_a_lost_update_again_after_more_than_fifteen_rounds():
         assert submit_update(simulation, pair[0], parse_update_key(update_id)[1]) == update_id
 
         wait_for_state(simulation, update_id, "committed")
+
+
+@pytest.mark.parametrize("max_staleness", [2, 288])
+def test_wiped_owner_answers_an_old_update_once_it_is_settled_although_a_member_stays_off(
+    monkeypatch, max_staleness
+):
+    settings = msgspec.structs.replace(SETTINGS, max_staleness=max_staleness)
+    with run_fleet(2, 3, 2, settings=settings, training_time=0.5, is_audited=False) as simulation:
+        monkeypatch.setattr(BatchAdmission, "add", lambda self, manifest: [])
+        simulation.workload.is_submitting = False
+        owner, _, update_id = defer_update_on_pair(simulation)
+        base_round = parse_update_key(update_id)[1]
+        run_rounds(simulation, 20)
+        replace_store(simulation, owner)
+
+        for _ in range(2):
+            with pytest.raises(UnavailableError, match="retry when it is committed or rejected"):
+                submit_update(simulation, owner, base_round)
+
+        monkeypatch.undo()
+        wait_for_state(simulation, update_id, "committed")
+        assert submit_update(simulation, owner, base_round) == update_id
+
+
+def test_restarted_owner_refuses_a_new_update_for_its_last_round_below_the_window_although_a_member_is_off():
+    with run_fleet(2, 3, 2, settings=SETTINGS, training_time=0.5) as simulation:
+        owner, other = simulation.hosts[0], simulation.hosts[2]
+        simulation.workload.is_submitting = False
+        run_rounds(simulation, 3)
+        for host in owner, other:
+            host.kill()
+        run_rounds(simulation, 10)
+        owner.start()
+        simulation.wait_for_round(simulation.history.latest_round + 1, [owner])
+
+        with pytest.raises(InvalidUpdateError, match="max_staleness allows"):
+            submit_update(simulation, owner, max(owner.peer.components.state.own_base_rounds))

@@ -57,6 +57,7 @@ class PendingKeys:
         self._state = state
         self._unreachable_rounds: set[int] = set()
         """The base rounds of the unreadable updates for which the latest search has found no replica."""
+        self._unconfirmed_rounds: set[int] = set()
 
     def _list_unreadable_updates(self) -> dict[int, str]:
         """Return the ids by base round."""
@@ -115,7 +116,8 @@ class PendingKeys:
     async def confirm_repetition(self, update: Update) -> bool:
         """Return whether to take an update that is too old to be new, since this peer may have lost its file.
 
-        That needs a replica, or the real number of later keys. Raises UnavailableError if the members show neither.
+        A replica or the real number of later keys decides. If the members show neither, and an earlier store may have
+        taken the update, only a round can give the answer: see check_acknowledgement.
         """
         base_round, settled = update.base_round, self._context.ledger.settled
         is_in_window = base_round >= settled.oldest_base_round
@@ -127,13 +129,23 @@ class PendingKeys:
         ):
             return False
         replicas, is_lost, later_rounds = await self._locator.find_replicas(update.id, update.key, True)
-        if not (replicas or is_lost) and self._context.ledger.settled.is_open(update.key):
+        if replicas:
+            return True
+        if is_lost:
+            later_rounds.update(item for item in self._state.own_base_rounds if item > base_round)
+            return is_in_window and len(later_rounds) <= MAX_LATER_COUNT
+        if base_round > self._get_last_unknown_round():
+            return False  # The state file lists a round of each restart, whether or not it has an update.
+        self._unconfirmed_rounds = {base_round, *self._unconfirmed_rounds & self._list_pending_rounds()}
+        return True
+
+    def check_acknowledgement(self, base_round: int) -> None:
+        """Raise UnavailableError for a pending update that the unknown later keys of silent members could close."""
+        if base_round in self._unconfirmed_rounds:
             raise UnavailableError(
-                f"base round {base_round} is too old for a new update, and this peer cannot rule out that "
-                "another member still holds one for it; a retry is safe"
+                f"base round {base_round} precedes a wipe or a copy of this peer's store, and a member that may "
+                "hold an update for it is silent; retry when it is committed or rejected"
             )
-        later_rounds.update(item for item in self._state.own_base_rounds if item > base_round)
-        return bool(replicas) or (is_in_window and len(later_rounds) <= MAX_LATER_COUNT)
 
     def check_new_key(self, base_round: int, is_repetition: bool) -> None:
         """Raise InvalidUpdateError or UnavailableError unless this peer can take an update of an open key.

@@ -105,6 +105,7 @@ class Updates:
                     raise UnavailableError(f"cannot write the update to disk: {error}") from error
             del chunks
             if await self._wait_for_replica(entry):
+                self._pending_keys.check_acknowledgement(base_round)
                 self._check_drain(is_new=False)  # A denial may have arrived during the wait.
                 return update.id
         return await self._confirm_outcome(update)
