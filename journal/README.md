@@ -6,16 +6,19 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 ## Rounds, hubs and voting
 
 - [`model set --file` through a slow box stopped all commits](model-set-stopped-all-commits.md)
+- [A batch that returned to its relay was rounded twice](returned-batch-was-rounded-twice.md)
 - [A coordinator without space for vectors stayed a hub](full-coordinator-stayed-a-hub.md)
 - [A crash left `model.json` describing another model](stale-description-after-a-crash.md)
 - [A dropped `model set` could commit its model under another round's updates](dropped-replacement-committed-under-other-updates.md)
 - [A fleet with a model header above 2 MiB could not roll back](rollback-with-a-large-header.md)
 - [A late failover closed the round before the resend](late-failover-closed-too-soon.md)
+- [A long round trip shrank the window of a download](long-round-trip-shrank-the-window.md)
 - [A model above the boxes' memory stopped the fleet for good](model-above-the-memory-stopped-the-fleet.md)
 - [A peer with a slow uplink replaced a lost hub](slow-peer-as-replacement.md)
 - [A relay noticed its slow uplink only after it had become a hub](late-uplink-check.md)
 - [A refused vector withdrew its peer's vote](refused-vector-withdrew-vote.md)
 - [A restarted coordinator ignored the latest close](restarted-coordinator-missed-the-close.md)
+- [A rollback untied the tied tensors](rollback-untied-tensors.md)
 - [A round could start new plans for ever](endless-plans.md)
 - [A second late failover defers most updates more often](draft-lost-with-its-hub.md)
 - [A short collect timeout was ignored](short-collect-timeout.md)
@@ -24,6 +27,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A slow round without a failover missed P5](slow-round-without-a-failover.md)
 - [A start waited for the dirty data of other programs](start-waited-for-other-programs.md)
 - [A stop signal killed a starting peer](stop-signal-during-start-up.md)
+- [A voted round blocked the rollback of a model that exceeded some boxes' memory](voted-round-blocked-a-rollback.md)
 - [Commit protocol](commit-protocol.md)
 - [Connected peers reported `isolated` while their disks wrote promises](isolated-while-promising.md)
 - [Coordinators stepped down in turn behind a slow former hub](stall-behind-a-former-hub.md)
@@ -46,6 +50,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [The round as one state machine](round-state-machine.md)
 - [The rule for the last 1% closed empty rounds](last-percent-closed-empty-rounds.md)
 - [Timed training, and rounds that do not wait for the last few](timed-training.md)
+- [Updates of one magnitude exceeded the error of `compact`](sign-updates-exceeded-the-error.md)
 - [Why a withheld promise needs no change of the model](withheld-promise.md)
 
 ## Updates and their copies
@@ -253,8 +258,10 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A recovery deleted the last copy of a round](recovery-deleted-the-last-copy.md)
 - [A recovery expired an update in its last round](recovery-expires-an-update.md)
 - [A recovery locked out peers that were connected through others](recovery-locked-out-running-peers.md)
+- [A recovery lost the pinned round that every survivor served](recovery-lost-the-pinned-round.md)
 - [A recovery made a revoked signing key valid again](recovery-restored-a-revoked-key.md)
 - [A recovery that kept a voted `model set` reported a failure](recovery-with-a-new-format-reported-a-failure.md)
+- [A recovery undid a removal without saying so](recovery-undid-a-removal.md)
 - [A recovery went back behind a survivor's stored rounds](recovery-behind-stored-rounds.md)
 - [A recovery's round was reported before it had 3 copies](recovery-round-without-three-copies.md)
 - [A reused peer id hid the other branch](reused-id-hid-the-other-branch.md)
@@ -385,6 +392,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A SIGTERM just before an upgrade's exec was discarded](stop-signal-between-event-loops.md)
 - [An intact store was overwritten at the upgrade](failed-migration.md)
 - [An upgrade accepted a release whose trainer cannot start](staged-release-with-failing-trainer.md)
+- [An upgrade of a running fleet from the previous release](live-upgrade-check.md)
 - [Commands called a peer of 0.2.4 "not a hubfleet API"](older-peer-called-no-api.md)
 - [The command of 0.2.4 drops a fleet's list of statistics (open)](statistics-dropped-by-an-old-command.md)
 - [Upgrading a fleet without a stop](fleet-upgrades.md)
