@@ -227,17 +227,19 @@ class ReplicaClient:
             self._routes.suspect(replica, StallError(), start_time)
         return result or await self.copy_vector(vector, kind, others)
 
-    async def probe_peer(self, entry: Entry, peer_id: int) -> bool:
+    async def probe_peer(self, entry: Entry, peer_id: int, may_forward: bool = False) -> bool:
         """Return whether peer_id answers a query about the update in entry, and suspect it if not."""
         request, start_time = GetReplicaState(entry.manifest.updates[0].id), get_time()
         try:
-            await self._context.messenger.call(peer_id, request, ReplicaState)
+            await self._context.messenger.call(peer_id, request, ReplicaState, may_forward=may_forward)
         except OSError as error:
             self._routes.suspect(peer_id, error, start_time)
             return False
         return True
 
-    async def prefer_partial_replica(self, entry: Entry, replicas: list[int]) -> list[int]:
+    async def prefer_partial_replica(
+        self, entry: Entry, replicas: list[int], may_forward: bool = False
+    ) -> list[int]:
         """Return replicas behind the peer that has most of an interrupted copy, or [] while this peer's link is down.
 
         A copy that restarts elsewhere after each outage may never finish. The peer must take a block to be kept.
@@ -245,8 +247,8 @@ class ReplicaClient:
         if not (replicas and (partial_copies := self._transfers.partial_copies.get(entry))):
             return replicas
         replica = max(partial_copies, key=partial_copies.__getitem__)
-        has_link = await self.probe_peer(entry, replicas[0])
-        if await self.probe_peer(entry, replica):
+        has_link = await self.probe_peer(entry, replicas[0], may_forward)
+        if await self.probe_peer(entry, replica, may_forward):
             replicas = [replica, *replicas]
         elif not has_link:
             return []

@@ -114,7 +114,10 @@ class UpdateReplicator:
             have_all_failed |= attempt > 0 and self._routes.get_skipped().issuperset(listed)
             if not is_kept and have_all_failed and (hubs := self._list_other_hubs()):
                 # A neighbour that cannot store the copy can still forward it.
-                is_kept = await self._keep_copy_on(entry, [hubs[attempt % len(hubs)]], may_forward=True)
+                hubs = await self._replica_client.prefer_partial_replica(
+                    entry, [hubs[attempt % len(hubs)]], may_forward=True
+                )
+                is_kept = bool(hubs) and await self._keep_copy_on(entry, hubs[:1], may_forward=True)
             if not is_kept and have_all_failed and context.settings.has_remote_acknowledgement:
                 # This site may be a quorum by itself. A copy on a relay acknowledges nothing, but reaches the hubs.
                 await self._copy_to_first(entry, self._routes.list_site_neighbours())
