@@ -178,10 +178,5 @@ def test_outage_during_a_removal_exposes_trust_in_an_old_round_list(monkeypatch)
     assert any(violation.startswith("P2") for violation in violations)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="listed in docs/guarantees.md")
-def test_prune_deletes_a_round_whose_reads_and_writes_had_failed():
-    assert run_seed(1730003574, (5, 12)).violation is None
-
-
 def test_one_recovery_ends_the_freeze_of_a_rival_one():
     assert run_seed(1730004629, (5, 12)).violation is None

@@ -223,5 +223,6 @@ class StoreFiles:
                         directory == ARCHIVE_DIRECTORY
                     ):  # The new name must be durable before the old one ends.
                         self._disk.sync_directory(RECENT_DIRECTORY)
+                        self._disk.remove(path)  # rename keeps both names if they are links to one file.
             else:
                 self._disk.remove(path)
