@@ -1,0 +1,205 @@
+"""The limits and deadlines that are known to be missed. Each test asserts the right behaviour.
+
+A failed set-up raises Violation or pytest's Failed, so that it is no expected failure.
+"""
+
+import asyncio
+from collections import Counter
+from dataclasses import replace
+from operator import methodcaller
+
+import msgspec
+import numpy as np
+import pytest
+
+from hubfleet.aggregation.transfer import Transfers
+from hubfleet.archive.space import compute_round_bytes
+from hubfleet.ledger.roster import ALL_SITES, Precision, Settings
+from hubfleet.model.files import decode_file
+from hubfleet.service.memory import WORKING_BYTES
+from simulator import Simulation, Site, connection, create_sites
+from simulator.large_fleet import scale_flow_control
+from simulator.workload import Workload
+from tests.simulation import test_unusual_deltas, test_upgrades
+from tests.simulation.fleets import create_config, run_to_round
+from tests.simulation.test_controls import commit_change
+from tests.simulation.test_reconnection import charge_handshakes  # noqa: F401
+
+
+def mark_known_issue(reason, strict=True):
+    return pytest.mark.xfail(strict=strict, raises=AssertionError, reason=reason)
+
+
+@mark_known_issue("a hub admits every batch, and is replaced at ENOSPC", strict=False)
+def test_backlog_of_8_updates_per_box_is_included_in_time_on_disks_of_the_documented_size(monkeypatch):
+    """The manual asks for 10 models, a reserve of 32, and the archive, which is 3 models here."""
+    monkeypatch.setattr(Workload, "_run_trainer", lambda workload, host: asyncio.sleep(0))
+    monkeypatch.setattr("hubfleet.archive.space.MIN_RESERVE_BYTES", 0)
+    settings = Settings(round_period=0.0, collect_timeout=6.0, update_limits=False)
+    config = create_config(create_sites(*[2] * 12), settings=settings, coordinates_per_peer=1024)
+    with Simulation(config) as simulation:
+        workload, hosts, checker = simulation.workload, simulation.hosts, simulation.monitor.exactly_once
+        run_to_round(simulation, 1)
+        simulation.wait_for_round(commit_change(simulation, is_paused=True) + 6, hosts)
+        for host in hosts:
+            host.set_disk_capacity(45 * compute_round_bytes(host.ledger.record))
+
+        async def submit_backlog(host):
+            for base_round in range(8):
+                await workload._submit_with_retries(host, workload._choose_submission(host, base_round))
+
+        for host in hosts:
+            host.loop.spawn_task(submit_backlog(host), "backlog")
+        simulation.run_until(lambda: len(checker.acknowledgements) == 8 * len(hosts), 300, "the backlog")
+        commit_change(simulation, is_paused=False)
+        deadline = simulation.now + 5 * settings.collect_timeout
+        while len(checker.included_rounds) < 8 * len(hosts) and simulation.now < deadline:
+            simulation.run_for(1.0)
+
+        assert len(checker.included_rounds) == 8 * len(hosts)
+
+
+@mark_known_issue("a hub bounds the count of its WriteBlocks requests, not their bytes", strict=False)
+def test_payloads_that_60_sites_send_to_one_hub_fit_in_its_working_memory(monkeypatch):
+    """The model has 16 MB, and the hub's disk is slower than the links."""
+    sites = (Site(1), *[Site(1, is_outbound_only=True)] * 59)
+    config = create_config(
+        sites, training_time=0.01, scaled_model_bytes=16e6, chunk_count=16, disk_latency=0.1
+    )
+    byte_counts, peak_bytes, serve_blocks = Counter(), 0, Transfers._serve_blocks
+
+    async def count_payload(transfers, sender, request, payload):
+        nonlocal peak_bytes
+        byte_counts[transfers] += len(payload) * config.byte_scale
+        peak_bytes = max(peak_bytes, byte_counts[transfers])
+        try:
+            return await serve_blocks(transfers, sender, request, payload)
+        finally:
+            byte_counts[transfers] -= len(payload) * config.byte_scale
+
+    monkeypatch.setattr(Transfers, "_serve_blocks", count_payload)
+    with scale_flow_control(config.byte_scale), Simulation(config) as simulation:
+        run_to_round(simulation, 2)
+
+    assert peak_bytes <= WORKING_BYTES
+
+
+@mark_known_issue("hubs are elected in both sites, and one is replaced only after timeouts", strict=False)
+def test_rounds_keep_their_period_while_the_two_fastest_sites_cannot_reach_each_other():
+    sites = (Site(3, 1000.0, 1000.0),) * 2 + (Site(2, 100.0, 100.0),) * 4
+    settings = Settings(round_period=8.0, collect_timeout=8.0)
+    with Simulation(create_config(sites, settings=settings, training_time=1.0)) as simulation:
+        run_to_round(simulation, 2)
+        simulation.partition(simulation.hosts[:3], simulation.hosts[3:6])
+
+        round_seconds = [simulation.wait_for_round(number) for number in range(3, 8)]
+
+        assert max(round_seconds) <= settings.round_period + settings.collect_timeout, round_seconds
+
+
+@mark_known_issue("the election has no penalty for a site that has just failed", strict=False)
+def test_fast_sites_that_keep_failing_are_not_elected_again():
+    sites = (Site(1, 1000.0, 1000.0),) * 3 + (Site(2, 100.0, 100.0),) * 4
+    config = create_config(
+        sites, settings=Settings(round_period=30.0, collect_timeout=20.0), training_time=3.0
+    )
+    with Simulation(config, seed=1) as simulation:
+        run_to_round(simulation, 2)
+        flapping_hosts, stable_hosts, elected_hosts = simulation.hosts[:3], simulation.hosts[3:], []
+        for _ in range(8):
+            simulation.run_for(20.0)
+            elected_hosts.append(
+                [host for host in simulation.find_hosts_with_role("hub") if host in flapping_hosts]
+            )
+            cut_id = simulation.partition(*([host] for host in flapping_hosts), stable_hosts)
+            simulation.run_for(20.0)
+            simulation.heal_partition(cut_id)
+
+        assert not any(elected_hosts[3:]), elected_hosts
+
+
+@mark_known_issue("nothing limits the dials and imports of other sites on a slow site's link", strict=False)
+@pytest.mark.usefixtures("charge_handshakes")
+def test_fast_sites_catch_up_after_an_outage_of_a_majority_site_on_a_slow_link(monkeypatch):
+    monkeypatch.setattr(connection, "UNSHAPED_FRAME_BYTES", 0)
+    monkeypatch.setattr(connection, "FRAME_OVERHEAD_BYTES", 160)
+    sites = (
+        Site(11, 0.128, 0.128),
+        Site(5),
+        Site(3, is_outbound_only=True),
+        Site(1),
+        Site(1, is_outbound_only=True),
+    )
+    settings = Settings(round_period=10.0, collect_timeout=10.0)
+    config = create_config(sites, settings=settings, training_time=0.1, coordinates_per_peer=5000 // 21)
+    with Simulation(config) as simulation:
+        run_to_round(simulation, 2)
+        slow_hosts, fast_hosts = simulation.hosts[:11], simulation.hosts[11:]
+        cut_id = simulation.partition(slow_hosts, fast_hosts)
+        simulation.run_for(30)
+        simulation.wait_for_round(round_number := simulation.history.latest_round + 1)
+        simulation.heal_partition(cut_id)
+        simulation.run_for(59.9)  # After 60 s, the checker of P4 raises Violation.
+
+        assert min(host.get_status().round for host in fast_hosts) >= round_number
+
+
+@mark_known_issue("the margin for rounding follows the current precision, not that of the batch")
+def test_update_that_was_rounded_before_a_switch_to_exact_stays_within_max_update_norm(monkeypatch):
+    values = np.random.default_rng(0).standard_normal(50_000)
+    delta, zeros = (0.999 * values / np.linalg.norm(values)).astype(np.float32), np.zeros(50_000, np.float32)
+    options = {"precision": Precision.COMPACT, "site_sizes": (3, 1, 1), "max_update_norm": 1.0}
+    with test_unusual_deltas.run_fleet(monkeypatch, {"weight": zeros}, **options) as simulation:
+        host = simulation.hosts[-1]
+        for item in simulation.hosts:
+            simulation.operator.watch_roster(item)
+        simulation.wait_for_round(base_round := commit_change(simulation, is_paused=True), simulation.hosts)
+        test_unusual_deltas.submit_delta(simulation, host, {"weight": delta}, base_round)
+        settings = msgspec.structs.replace(simulation.settings, precision=msgspec.UNSET)
+        commit_change(simulation, settings=settings)
+        round_number = commit_change(simulation, is_paused=False) + 1
+        simulation.wait_for_round(round_number, simulation.hosts)
+        (_,) = simulation.call_peer(host, methodcaller("get_round", round_number)).updates
+        model = decode_file(simulation.call_peer(host, methodcaller("get_model", round_number)))
+
+    assert np.linalg.norm(model["weight"]) <= 1.0
+
+
+@mark_known_issue("without its store, a box knows only the provisioned addresses")
+def test_box_behind_nat_follows_an_upgrade_without_its_release_after_every_address_has_changed():
+    release, next_release = test_upgrades.RELEASE, test_upgrades.NEXT_RELEASE
+    config = replace(test_upgrades.CONFIG, sites=(*create_sites(2, 2), Site(1, is_outbound_only=True)))
+    with Simulation(config) as simulation:
+        upgrades, (*others, absent) = test_upgrades.stage_release(simulation), simulation.hosts
+        for host in others:
+            member = msgspec.structs.replace(host.member, address=f"{host.name}.invalid:7001")
+            commit_change(simulation, updated=[member])
+        simulation.wait_for_round(simulation.history.latest_round + 1, simulation.hosts)
+        upgrades.submit_order(absent, release)
+        test_upgrades.wait_for_switch(simulation, simulation.hosts)
+        simulation.wait_for_round(simulation.history.latest_round + 1, simulation.hosts)
+        absent.lose_power()
+        upgrades.install_release(simulation.hosts, next_release)
+        upgrades.submit_order(others[0], next_release)
+        test_upgrades.wait_for_switch(simulation, others, next_release)
+        absent.installation.installed.remove(release)
+
+        absent.start()
+        simulation.run_for(60.0)
+
+        assert absent.installation.running == next_release
+
+
+@mark_known_issue("the change log has no snapshot, and a command cannot ask for only a part of it")
+def test_ledger_that_a_command_downloads_does_not_grow_with_each_replaced_pin():
+    with Simulation(create_config(create_sites(2, 1), training_time=1.0)) as simulation:
+        run_to_round(simulation, 2)
+        sizes = []
+        for _ in range(2):
+            for index in range(50):
+                round_number = commit_change(simulation, pins={ALL_SITES: 1 + index % 2})
+            simulation.wait_for_round(round_number, simulation.hosts)
+            genesis = simulation.call_peer(simulation.hosts[0], methodcaller("get_genesis"))
+            sizes.append(len(msgspec.msgpack.encode(genesis)))
+
+    assert sizes[1] < 1.1 * sizes[0]
