@@ -76,11 +76,12 @@ def test_control_traffic_of_short_rounds_leaves_a_slow_site_time_to_catch_up(mon
 
 
 @pytest.mark.xfail(raises=(AssertionError, Violation), reason="the throttle bounds each link, not the site")
-def test_slow_site_catches_up_in_time_with_the_packet_overhead_of_control_traffic(monkeypatch):
+@pytest.mark.parametrize("seed", [0, 4])
+def test_slow_site_catches_up_in_time_with_the_packet_overhead_of_control_traffic(monkeypatch, seed):
     monkeypatch.setattr(connection, "UNSHAPED_FRAME_BYTES", 0)
     monkeypatch.setattr(connection, "FRAME_OVERHEAD_BYTES", 160)  # With TLS, TCP, IP, Ethernet and one ACK.
     config = create_config(12, 20, Settings(round_period=2.0, collect_timeout=2.0))
-    with Simulation(config, 0) as simulation:
+    with Simulation(config, seed) as simulation:
         simulation.start_all()
         simulation.wait_for_round(1)
 
