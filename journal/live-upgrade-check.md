@@ -9,3 +9,5 @@ The scenarios [`live_upgrade_*`](../promise_check/feature_scenarios/live_upgrade
 - **What an upgrade costs.** An exact fleet of the old release has its momentum only in memory. The first step after the switch therefore has none, and its record says `is_momentum_lost`. A compact fleet keeps it.
 - **An error of the check.** `upgrade_history` failed `ledger`, which expected an `unchanged_round_count` in the rounds of 0.3.0. That scenario had not recorded its upgrade.
   Each one now does, and the exemption covers only the updates whose base round precedes it.
+- **A second one.** One of 8 runs failed `metrics` during the old release's recovery. A peer went from `recovering` to `isolated` and back between the two statuses around a scrape, as its client's record shows.
+  Such a scrape is now exempt, and only if the client saw that state in that interval.

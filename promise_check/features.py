@@ -234,8 +234,20 @@ def check_precision(history: History) -> Iterator[str]:
         yield "the fleet was compact, but no round has a rounded tensor"
 
 
+def _has_transient_state(history: History, scrape: dict) -> bool:
+    """Whether the peer's client also saw the state of `scrape`, between two statuses that both have another."""
+    start_time = scrape["time"] - scrape.get("duration", 0)
+    statuses = (
+        item for item in history.statuses[scrape["peer"]] if start_time < item["time"] < scrape["time"]
+    )
+    names = (f'state{{state="{status["state"]}"}}' for status in statuses)
+    return any(scrape["metrics"].get(name) == 1 and scrape["expected"].get(name) == 0 for name in names)
+
+
 def check_metrics(history: History) -> Iterator[str]:
     for event in history.events["scrape"]:
+        if event["expected"].items() <= event["metrics"].items() or _has_transient_state(history, event):
+            continue
         for name, expected in event["expected"].items():
             if (actual := event["metrics"].get(name)) != expected:
                 time = history.format_time(event["time"])

@@ -99,6 +99,7 @@ class Observer:
     async def _watch_monitoring(self, peer: str) -> None:
         while True:
             await asyncio.sleep(1.3)
+            start_time = time.monotonic()
             first_code, first_status = await self.clients.send_request(peer, "status", timeout=5)
             metrics = await fetch_metrics(self.clients, peer)
             last_code, last_status = await self.clients.send_request(peer, "status", timeout=5)
@@ -107,6 +108,9 @@ class Observer:
                 return
             if first_code == last_code == 200 and metrics is not None:
                 expected = dict(derive_metrics(first_status).items() & derive_metrics(last_status).items())
-                self.recorder.append("scrape", peer=peer, metrics=metrics, expected=expected)
+                duration = time.monotonic() - start_time
+                self.recorder.append(
+                    "scrape", peer=peer, metrics=metrics, expected=expected, duration=duration
+                )
             if overview_code == 200:
                 self.recorder.append("overview", peer=peer, rounds=overview["rounds"][-4:])

@@ -3,11 +3,13 @@
 import dataclasses
 import re
 from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
 from promise_check import dtypes, running_variance, workload
+from promise_check.features import check_metrics
 from promise_check.machines import convert_fault_log
 from promise_check.record import get_update_key
 from promise_check.report import CHECKS, create_report
@@ -720,3 +722,14 @@ def test_422_inside_the_window_needs_a_rejoin_16_rounds_after_the_base_round(los
         remove_events("update_state"),
     )
     assert ("answers" not in violations) is is_permitted
+
+
+@pytest.mark.parametrize(
+    ("state", "time", "is_exempt"),
+    [("isolated", 9.5, True), ("isolated", 8.5, False), ("active", 9.5, False)],
+)
+def test_scrape_is_exempt_only_if_the_client_saw_its_state_meanwhile(state, time, is_exempt):
+    name = 'state{state="isolated"}'
+    scrape = {"time": 10, "duration": 1, "peer": "a", "metrics": {name: 1.0}, "expected": {name: False}}
+    history = Mock(events={"scrape": [scrape]}, statuses={"a": [{"time": time, "state": state}]})
+    assert len(list(check_metrics(history))) == (0 if is_exempt else 1)
