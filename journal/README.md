@@ -15,6 +15,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A long round trip shrank the window of a download](long-round-trip-shrank-the-window.md)
 - [A model above the boxes' memory stopped the fleet for good](model-above-the-memory-stopped-the-fleet.md)
 - [A peer with a slow uplink replaced a lost hub](slow-peer-as-replacement.md)
+- [A pruned round kept its archive file](pruned-model-kept-its-hard-link.md)
 - [A relay noticed its slow uplink only after it had become a hub](late-uplink-check.md)
 - [A refused vector withdrew its peer's vote](refused-vector-withdrew-vote.md)
 - [A restarted coordinator ignored the latest close](restarted-coordinator-missed-the-close.md)
@@ -94,6 +95,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [One coordinator's death expired a connected site's updates](failover-forgets-expiring-updates.md)
 - [One failed read dropped the last copy of an update](update-dropped-after-one-failed-read.md)
 - [Other content was acknowledged beside an unreadable update](conflict-with-an-unreadable-update.md)
+- [The copy of an update restarted at another peer after an outage](copy-restarted-after-an-outage.md)
 - [The copy of another peer's update could stay on disk without an entry](untracked-update-files.md)
 - [The second copy in another site](remote-acknowledgement.md)
 - [Update ledger](update-ledger.md)

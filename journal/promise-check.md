@@ -769,7 +769,7 @@ The longest commit gap was 44.4 s, and the longest catch-up 46.3 s. The testbed'
 | --- | --- | --- | --- | --- |
 | 48 | 1 | scenario | `roster_changes` replaced a stopped box without `--accept-update-loss`, which is now refused | It passes the option, and still requires every update |
 | 49 | 1 | product or load | In `slow_link_large_model`, the slow peer had no inclusion for 62.0 s. Its first model took 35 s instead of 19 | Not diagnosed. It passed in pass 2, and 10 of 10 times on 6545c10 (35 to 57 s), as did 0.3.0 (35 to 59 s) |
-| 50 | 2 | product | In `slow_upload_outages`, four updates of the slow site waited for 61 to 68 s | Open, a [known issue](../docs/guarantees.md#known-issues) |
+| 50 | 2 | product | In `slow_upload_outages`, four updates of the slow site waited for 61 to 68 s | Open, a [known issue](../README.md#known-issues) |
 | 51 | 2 | checker | In `odd_training`, a gauge said `isolated` between two statuses that said `active`. The peer's log confirms a brief isolation at that moment, 13 s after a cut and 1 s after its end | `metrics` assumes that a state cannot change and return within one scrape. It is unchanged, so this can recur |
 | 52 | 2 | scenario | `recover_mistake` did not record its first `recover --yes`, so `fencing`, stricter since 48e3013, reported the expected suspensions | It records the command, requires no suspension before the contact, and passed on b02326f. Its author made that change, and nobody reviewed it |
 

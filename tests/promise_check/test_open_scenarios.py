@@ -9,7 +9,7 @@ import pytest
 
 pytestmark = [
     pytest.mark.skipif(os.geteuid() != 0, reason="needs root"),
-    pytest.mark.xfail(strict=False, raises=AssertionError, reason="listed in docs/guarantees.md"),
+    pytest.mark.xfail(strict=False, raises=AssertionError, reason="a known issue in README.md"),
 ]
 
 

@@ -49,7 +49,7 @@ FAILING_RUNS = {
     ("capacity/sweep-50-percent", 7),
     ("capacity/sweep-70-percent", 7),
 }
-IS_OPEN_BUG = pytest.mark.xfail(raises=AssertionError, reason="listed in docs/guarantees.md")
+IS_OPEN_BUG = pytest.mark.xfail(raises=AssertionError, reason="a known issue in README.md")
 RUNS = [
     pytest.param(name, seed, marks=[IS_OPEN_BUG] * ((name, seed) in FAILING_RUNS))
     for pattern, seeds in SEEDS_BY_PATTERN.items()

@@ -1,6 +1,8 @@
 """Each check of `hubfleet audit` passes on a good ledger and fails on a bad one."""
 
 import hashlib
+import io
+from contextlib import nullcontext
 from http import HTTPStatus
 from types import SimpleNamespace
 from unittest.mock import Mock
@@ -132,11 +134,11 @@ class FakeClient(AdminClient):
     def get_record_holders(self, round_number: int) -> list[str]:
         return self.record_holders
 
-    def _send_request(self, method: str, target: str, body: bytes | None = None) -> bytes:
+    def _open_response(self, method: str, target: str, headers: dict[str, str]):
         model = self.models[int(target.split("/")[3])]
         if isinstance(model, HubfleetError):
             raise model
-        return model
+        return nullcontext((io.BytesIO(model), None))
 
 
 def audit_clients(clients, **options):
