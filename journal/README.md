@@ -23,7 +23,6 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A round could start new plans for ever](endless-plans.md)
 - [A second late failover defers most updates more often](draft-lost-with-its-hub.md)
 - [A short collect timeout was ignored](short-collect-timeout.md)
-- [A site that returned just before a commit needed two downloads](return-before-a-commit.md)
 - [A site with a slow uplink stayed a hub](hub-with-a-slow-uplink.md)
 - [A slow round without a failover missed P5](slow-round-without-a-failover.md)
 - [A start waited for the dirty data of other programs](start-waited-for-other-programs.md)
@@ -35,7 +34,6 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Data path](data-path.md)
 - [Failing over in seconds](fast-failover.md)
 - [One slow box in each dialable site left a single hub](slow-boxes-left-one-hub.md)
-- [Round 0 counted a LoRA adapter twice](initial-model-had-a-merged-adapter.md)
 - [Rounds under faults, and the coordinator's cost](rounds-under-faults.md)
 - [Grey failures on 400 peers](grey-failures.md)
 - [Hub election](hub-election.md)
@@ -127,6 +125,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Reads of old models delayed a slow site's catch-up](reads-delayed-a-catch-up.md)
 - [The neighbours of an importer with a slow port lag](slow-importer.md)
 - [The peers of a slow site imported different rounds at once](site-imports-several-rounds.md)
+- [A site that returned just before a commit needed two downloads](return-before-a-commit.md)
 
 ## Transport and slow links
 
@@ -442,6 +441,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Unsupported Flower clients](unsupported-flower-clients.md)
 - [Valid Flower apps never contributed](flower-server-app-stops-training.md)
 - [What `evaluate` may do in the adapters](evaluate-in-the-adapters.md)
+- [Round 0 counted a LoRA adapter twice](initial-model-had-a-merged-adapter.md)
 
 ## HTTP API and client
 
@@ -525,6 +525,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [The synthetic task](synthetic-task.md)
 - [What the adapters and the API add to an update](update-costs.md)
 - [What the fixes after 0.3.0 cost](cost-of-fixes.md)
+- [What the bug fixes cost on the main benchmark](speed-after-the-bug-fixes.md)
 
 ## Tests, checks and the code's structure
 

@@ -85,13 +85,13 @@ def plant_stable_path_linked_to_the_store(monkeypatch):
     write_public_file = latest_model._write_public_file
 
     def link_model(disk, public_path, model):
-        if public_path != latest_model.LATEST_MODEL_PATH:
+        if not public_path.startswith(latest_model.LATEST_MODEL_PATH):
             return write_public_file(disk, public_path, model)
         path = next(
             path for path, inode in disk.files.get_files().items() if "/" in path and inode.data == model
         )
-        disk.remove(latest_model.LATEST_MODEL_PATH)
-        return disk.link(path, latest_model.LATEST_MODEL_PATH)
+        disk.remove(public_path)
+        return disk.link(path, public_path)
 
     monkeypatch.setattr(latest_model, "_write_public_file", link_model)
 
