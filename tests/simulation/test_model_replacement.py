@@ -18,7 +18,7 @@ from simulator.runner import run_seed
 from simulator.violation import Violation
 from tests.simulation import test_recovery, test_symbols
 from tests.simulation.fleets import STALLABLE_OPTIONS, run_to_round, stall_downloads
-from tests.simulation.test_recovery_survivors import restart_survivors
+from tests.simulation.test_recovery_survivors import list_model_paths, restart_survivors
 
 FAULT_NAMES = ("roll_back_model", "set_model_file")
 FAST_CONFIG = FleetConfig(create_sites(3, 3, 2), irregular_update_probability=0.0)
@@ -312,6 +312,47 @@ def test_recovery_after_a_change_of_the_format(has_new_model):
         header = extract_header(model) if has_new_model else simulation.genesis.model_header
         assert {host.peer.layout.header for host in survivors} == {header}
         assert len(simulation.call_peer(survivors[0], lambda peer: peer.get_round(last_round)).updates) == 3
+
+
+@pytest.mark.parametrize("kind", ["file", "rollback"], ids=["another format", "power cut"])
+def test_start_after_a_recovery_does_not_fence_again_for_a_round_that_it_has_replaced(kind):
+    with Simulation(FAST_CONFIG) as simulation:
+        run_to_round(simulation, 5)
+        survivors = simulation.hosts[:3]
+        first_round = set_model(simulation, survivors[0], *choose_model(simulation, kind))
+        simulation.wait_for_round(first_round + 1, simulation.hosts)
+        simulation.monitor.checkers.clear()
+        simulation.scheduler.ignored_checkers |= {"P2", "P3", "S1"}
+        for host in simulation.hosts:
+            host.kill()
+        for host in survivors:
+            rounds = range(first_round, simulation.history.latest_round + 2)
+            for path in [
+                store.STABLE_PATH,
+                *(path for item in rounds for path in list_model_paths(host, item)),
+            ]:
+                host.corrupt_file(path, b"")
+        restart_survivors(simulation, survivors)
+        assert all("is missing or damaged" in host.get_status().fence_reason for host in survivors)
+        restarted, has_restarted = survivors[1], []
+
+        def restart_after_saved_recovery():
+            saved = restarted.peer.components.state.saved
+            if saved.fence is None and not has_restarted:
+                has_restarted.append(saved.held_round < saved.snapshot.commit.to_commit().round)
+                simulation.scheduler.call_later(0, lambda: (restarted.lose_power(), restarted.start()))
+
+        if kind == "rollback":
+            restarted.peer.components.state.changed.subscribe(restart_after_saved_recovery)
+
+        RecoveryOperator(simulation, mock.Mock()).start_command(survivors[0])
+
+        simulation.run_until(
+            lambda: all(host.ledger.roster.timeline for host in survivors), 300.0, "the recovery"
+        )
+        simulation.wait_for_round(survivors[0].ledger.round + 2, survivors)
+        assert has_restarted == ([True] if kind == "rollback" else [])
+        assert {len(host.ledger.recoveries) for host in survivors} == {1}
 
 
 def test_repeated_installation_confirms_a_recovery_that_keeps_a_voted_replacement():

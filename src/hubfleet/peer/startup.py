@@ -7,7 +7,9 @@ from contextlib import suppress
 
 from hubfleet.aggregation.vector_store import UPDATE_DIRECTORY
 from hubfleet.components import PeerComponents
+from hubfleet.context import PeerContext
 from hubfleet.dissemination.latest_model import LATEST_MODEL_PATH, finish_write
+from hubfleet.ledger.bitmap import decode_bitmap, has_bit
 from hubfleet.ledger.genesis import UNUSED_MARKER
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Commit
@@ -129,6 +131,7 @@ async def _find_damage(components: PeerComponents) -> str | None:
     is_lost = disseminator.held_round < latest_round and not store.has_only_device_errors(latest_round)
     # Likewise if an older round's file has broken the chain. The peer downloads the round, as it does while it runs.
     is_lost = is_lost and not await store.has_only_older_damage(max(state.held_round, archived_round))
+    is_lost = is_lost and not _has_recovered_from(components.context, latest_round)
     damage = f"round {latest_round} is missing or damaged" if is_lost else None
     if record := state.acceptor.decode_voted_record():
         # Once a commit of that or a later round is stored, the vote is obsolete and its model may be gone.
@@ -137,6 +140,20 @@ async def _find_damage(components: PeerComponents) -> str | None:
         if not (is_obsolete or store.has_model(*model) or store.has_unreadable_model(*model)):
             damage = damage or f"the model voted for in round {record.round} is missing"
     return damage
+
+
+def _has_recovered_from(context: PeerContext, round_number: int) -> bool:
+    """Return whether the ledger ends with a recovery that follows round_number and has surveyed this peer.
+
+    Nothing depends on that copy any more, and the recovery may just have ended the fence for its loss.
+    """
+    ledger = context.ledger
+    recovery = ledger.recoveries.get(ledger.timeline_id)
+    return bool(
+        recovery
+        and round_number < recovery.round == ledger.round
+        and has_bit(decode_bitmap(recovery.signed.decode().frozen_peers), context.peer_id)
+    )
 
 
 async def check_migration(components: PeerComponents) -> None:
