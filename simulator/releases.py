@@ -34,7 +34,7 @@ class SimulatedInstallation:
     async def list_releases(self) -> list[Release]:
         return sorted(release for release in self.installed if release > self.running)
 
-    async def check_release(self, release: Release) -> str | None:
+    async def check_release(self, release: Release, checks_trainer: bool = True) -> str | None:
         await asyncio.sleep(self._rng.uniform(0.0, self._max_check_seconds))
         if release not in self.installed:
             return "not installed"

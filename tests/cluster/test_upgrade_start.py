@@ -113,7 +113,8 @@ def test_missing_trainer_is_reported_while_a_later_release_is_installed(fleet):
     wait_until(lambda: "'absent' is neither installed" in str(client.get_status().trainer_error), "the error")
 
 
-def test_absent_box_follows_after_the_release_of_its_store_is_deleted(fleet):
+@pytest.mark.parametrize("deleted_path", [None, "lib/hubfleet/service"], ids=["whole", "in_part"])
+def test_absent_box_follows_after_the_release_of_its_store_is_deleted(fleet, deleted_path):
     upgrades, (*others, absent) = Upgrades(fleet), fleet.names
     fleet.start(*fleet.names)
     upgrade_fleet(upgrades, "90.0.0", 1, *fleet.names)
@@ -121,8 +122,25 @@ def test_absent_box_follows_after_the_release_of_its_store_is_deleted(fleet):
     wait_until(lambda: fleet.clients[absent].get_status().round > round_number + 1, "the store is migrated")
     fleet.stop(absent)
     upgrade_fleet(upgrades, "90.1.0", 2, *others)
-    (fleet.get_peer_directory(absent) / "releases" / "90.0.0").unlink()
+    release_path = fleet.get_peer_directory(absent) / "releases" / "90.0.0"
+    if deleted_path:
+        shutil.rmtree(release_path / deleted_path)
+    else:
+        release_path.unlink()
 
     fleet.start(absent)
 
     upgrades.wait_for_release("90.1.0", absent)
+
+
+def test_failing_trainer_does_not_keep_a_box_from_its_release_while_a_later_one_is_staged(fleet):
+    upgrades, (*_, restarted) = Upgrades(fleet), fleet.names
+    fleet.start(*fleet.names)
+    upgrade_fleet(upgrades, "90.0.0", 1, *fleet.names)
+    upgrades.stage("90.1.0", 2, restarted)
+    (fleet.directory / "failing.py").write_text("def create(*arguments, **options):\n    raise OSError\n")
+    fleet.stop(restarted)
+
+    fleet.start(restarted, trainer="failing:create")
+
+    upgrades.wait_for_release("90.0.0", restarted)

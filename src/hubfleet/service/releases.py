@@ -41,8 +41,9 @@ class LocalInstallation:
             return sorted(release for release in releases if release and release > self.running)
         return []
 
-    async def check_release(self, release: Release) -> str | None:
+    async def check_release(self, release: Release, checks_trainer: bool = True) -> str | None:
         command, process = [*self._build_command(release), "--check"], None
+        command = [item for item in command if checks_trainer or not item.startswith("--trainer=")]
         try:
             async with asyncio.timeout(CHECK_TIMEOUT_SECONDS):
                 process = await asyncio.create_subprocess_exec(

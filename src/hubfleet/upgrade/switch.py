@@ -43,7 +43,7 @@ class Installation(Protocol):
     async def list_releases(self) -> list[Release]:
         """Return the installed releases above running, in ascending order. They may be incomplete."""
 
-    async def check_release(self, release: Release) -> str | None:
+    async def check_release(self, release: Release, checks_trainer: bool = True) -> str | None:
         """Return why release cannot take over this peer directory, or None if it is staged."""
 
 
@@ -152,8 +152,16 @@ class UpgradeSwitch:
                 self._set_proof(proof)
                 self._saved_release = proof.release
                 self._started_release = max(self._started_release, started)
-                if started <= proof.release and started in await self._installation.list_releases():
+                if started <= proof.release and await self._can_restart(started):
                     raise SwitchRequiredError(started)
+
+    async def _can_restart(self, release: Release) -> bool:
+        """Only a release below the newest may have been deleted, perhaps in part. A box votes without its trainer."""
+        releases = await self._installation.list_releases()
+        return release in releases and (
+            release == releases[-1]
+            or not await self._installation.check_release(release, checks_trainer=False)
+        )
 
     def _set_proof(self, proof: Proof) -> None:
         """Until it can switch, a peer with a later recovery than proof greets with the order of that recovery."""
