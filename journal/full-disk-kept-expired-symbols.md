@@ -17,4 +17,4 @@ If the segment finds no space, the peer deletes the oldest of those files and tr
 
 **Elsewhere.** Truncating a [surplus](round-of-a-bare-quorum.md) also writes before it deletes. That stays, since the file may be the last that decodes a retained model; an expiry or a prune now frees it on any disk.
 
-**Tests.** `tests/simulation/test_expiry_on_a_full_disk.py`. The durability checker allows this order only on a host that has lacked space.
+**Tests.** `tests/simulation/test_expiry_on_a_full_disk.py`. The durability checker allows one such deletion for each write of a segment that has found no space. At first it exempted every host that had ever lacked space, which a review narrowed.

@@ -67,6 +67,8 @@ class VirtualDisk:
         self.read_fault: DiskFault | None = None
         self.sync_fault: DiskFault | None = None
         self.on_write: Callable[[str, int], None] = lambda path, size: None
+        self.on_space_error: Callable[[str], None] = lambda path: None
+        """Called with the path of each operation that fails with ENOSPC, except for sync_fault."""
         self.read_errno: int | None = None
         """While set, read raises an OSError with this errno. No content changes."""
         self._rng = rng
@@ -106,10 +108,14 @@ class VirtualDisk:
     def cancel_crash(self) -> None:
         self._crash_action = None
 
+    def create_space_error(self, path: str) -> OSError:
+        self.on_space_error(path)
+        return make_os_error(errno.ENOSPC, path)
+
     def make_directory(self, path: str) -> None:
         self._begin_change()
         if self.is_full and path != "." and self.files.find_inode(path) is None:
-            raise make_os_error(errno.ENOSPC, path)
+            raise self.create_space_error(path)
         self.files.make_directory(path)
 
     def list_directory(self, path: str) -> list[str]:
@@ -162,13 +168,13 @@ class VirtualDisk:
         data = b"".join(buffers)
         if self.is_full and data:
             self.files.write(path, offset, data[: self._rng.randrange(len(data))])
-            raise make_os_error(errno.ENOSPC, path)
+            raise self.create_space_error(path)
         if self.max_bytes is not None:
             max_size = max(0, len(self.files.get_file(path).data) + self.get_free_bytes() - offset)
             if len(data) > max_size:
                 if max_size:
                     self.files.write(path, offset, data[:max_size])
-                raise make_os_error(errno.ENOSPC, path)
+                raise self.create_space_error(path)
         self.files.write(path, offset, data)
         self.on_write(path, len(data))
         self._write_seconds += self.get_write_seconds(path, len(data))
@@ -228,7 +234,7 @@ class VirtualDisk:
     def _begin_new_name(self, path: str) -> None:
         self._begin_change()
         if self.is_full and self._rng.random() < 0.5:
-            raise make_os_error(errno.ENOSPC, path)
+            raise self.create_space_error(path)
 
     def _begin_read(self) -> None:
         if not self._is_inside_run:

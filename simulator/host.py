@@ -39,8 +39,9 @@ class Host(Machine):
         self.has_had_hardware_fault = False
         self.has_lacked_space = False
         """Whether the disk has ever been full or limited."""
-        self.has_lacked_space_for_symbols = False
-        """Whether an fsync under symbols/ has failed with ENOSPC or EDQUOT."""
+        self.may_remove_record_symbols = False
+        """A segment has found no space, and the peer has not yet deleted the one file that this allows."""
+        self.disk.on_space_error = self._record_segment_error
         self.releasable_round_count = 0
         """The highest pruned_round_count that was signed when an fsync failed with ENOSPC or EDQUOT."""
         self._misreads_files = False
@@ -135,8 +136,12 @@ class Host(Machine):
         self._fleet.record_fault(self.name, text)
         return fault
 
+    def _record_segment_error(self, path: str) -> None:
+        """The write of a segment may first create and sync its directory."""
+        self.may_remove_record_symbols |= ".records" in path or path in ("symbols", "symbols/", "./")
+
     def _record_space_error(self, path: str) -> None:
-        self.has_lacked_space_for_symbols |= path.startswith("symbols")
+        self._record_segment_error(path)
         for version in self._fleet.membership.list_possible_versions():
             self.releasable_round_count = max(self.releasable_round_count, version.pruned_round_count)
 

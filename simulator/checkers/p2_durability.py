@@ -154,16 +154,17 @@ class DurabilityChecker(Checker):
                 self.report_violation(f"{host} removes {path} without symbols of that round (rule S9)")
 
     def _check_record_symbols(self, host: Host, path: str) -> None:
-        """The symbols of a record outlast those of its model, unless their segment has found no space."""
+        """The symbols of a record outlast those of its model, but for one file after each segment without space."""
         number = store.parse_round(path)
         if (
             host.is_running
             and not (host.damage_count or host.rollback_count or host.has_had_hardware_fault)
-            and not (host.has_lacked_space or host.has_lacked_space_for_symbols)
             and host.ledger.roster.oldest_record_round <= number
             and number not in store.count_record_symbols(host.disk.files)
         ):
-            self.report_violation(f"{host} removes {path}, and has no symbols of that record (rule S9)")
+            if not host.may_remove_record_symbols:
+                self.report_violation(f"{host} removes {path}, and has no symbols of that record (rule S9)")
+            host.may_remove_record_symbols = False
 
     def _check_voter_state(self, host: Host, path: str) -> None:
         """Rule S3: no removal breaks the chain of the round that host holds, or of a model that it may vote for."""
