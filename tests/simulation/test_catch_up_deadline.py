@@ -64,6 +64,26 @@ def test_site_that_returns_before_a_commit_lacks_no_round_for_over_one_and_a_hal
         assert max_lag < download_seconds + min(lead_seconds, download_seconds - lead_seconds) + 7
 
 
+@pytest.mark.parametrize("site_size", [1, 3])
+def test_commits_sooner_than_the_period_leave_a_site_at_most_two_downloads_behind(site_size):
+    """A change's round does not wait for the period, and each one finds the download less than half done."""
+    download_seconds, settings = 24, Settings(300.0, 10.0)
+    with run_fleet(site_size, download_seconds, settings, training_time=0.5) as (simulation, site, others):
+        simulation.partition(site, others)
+        simulation.wait_for_round(2, others)
+        simulation.heal_all()
+        commit_times = {2: simulation.now}
+
+        for index in range(14):
+            simulation.run_for(5)
+            commit_times[commit_change(simulation, others[0], settings=Settings(301.0 + index, 10.0))] = (
+                simulation.now
+            )
+            held_round = min(host.peer.components.disseminator.held_round for host in site)
+            lag = simulation.now - commit_times.get(held_round + 1, simulation.now)
+            assert lag < 2 * download_seconds + 7
+
+
 def test_site_with_a_slower_link_than_stated_finishes_a_download():
     """Each commit finds the download less than half done."""
     sites = Site(2, 100.0, 2.0, roster_rate_factor=20.0), *[Site(2, 100.0, 100.0)] * 3

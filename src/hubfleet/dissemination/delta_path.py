@@ -23,6 +23,9 @@ from hubfleet.store.round_store import RoundStore
 from hubfleet.transport.channel import Message
 from hubfleet.transport.messenger import Reply
 
+MAX_KEPT_STEP_COUNT = 2 * MAX_CATCH_UP_ROUND_COUNT
+"""The longest path, and as many rounds that commit meanwhile. A peer that can store no round discards no step."""
+
 
 class ListSteps(Message, frozen=True):
     """Answered with the consecutive DeltaSteps of these rounds that the receiver knows, from last_round down."""
@@ -108,6 +111,8 @@ class DeltaPaths:
             if step is None or step.model.sha256 != model.sha256:
                 self._request_steps(round_number)
                 break
+            if round_number < record.round and len(self._steps) < MAX_KEPT_STEP_COUNT:
+                self._steps[round_number] = step  # A catch-up can outlast the store's cache of commits.
             hubs = record.body.hubs if round_number == record.round else ()
             target = Target(round_number, step.delta, hubs, record.live_peers, model, step.parent)
             cost = Cost(*map(sum, zip(cost, self.measure_cost(target), strict=True)))

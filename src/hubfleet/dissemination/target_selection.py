@@ -63,7 +63,8 @@ class TargetSelector:
         if download:
             self._check_progress(download)
             wait_seconds = get_time() - max(self._busy_time, self._cut_off_time)
-            if wait_seconds < self._context.settings.round_period and self._is_superseded(download.target):
+            may_restart = wait_seconds < self._context.settings.round_period
+            if may_restart and self._is_superseded(download.target, wait_seconds):
                 self._abandon_chunks(download.target.key, self._server.get_site_chunks(download.target))
                 download = None
         target = self._find_target(download, candidate, records)
@@ -119,11 +120,12 @@ class TargetSelector:
             self._paths.failed_keys.add(target.key)
             self.stalled_sources = set(self._adverts.list_sources(target))
 
-    def _is_superseded(self, target: Target) -> bool:
+    def _is_superseded(self, target: Target, wait_seconds: float) -> bool:
         """Return whether the site lacks a committed round for less time if it abandons target for the latest one.
 
         To finish, the later rounds wait for the rest of target and for their own bytes. To restart, the round of
         target waits for the bytes so far and for the latest model. Every peer of the site sees the same bytes.
+        The whole of wait_seconds counts too, since the commits of changes can cause one restart after another.
         """
         context, record = self._context, self._context.ledger.record
         if target.round >= record.round or not (targets := self._list_record_targets(record)):
@@ -137,8 +139,9 @@ class TargetSelector:
         in_flight_bytes = IN_FLIGHT_CHUNK_COUNT * target.manifest.chunk_size
         missing_bytes = max(0, self._paths.measure_cost(target).imported_bytes - in_flight_bytes)
         imported_bytes = target.manifest.encoded_size - missing_bytes
+        spent_bytes = max(imported_bytes, wait_seconds * context.member.downlink_bytes_per_second)
         later_bytes = self._paths.count_later_bytes(target.round, record)
-        return imported_bytes + restart_bytes < missing_bytes + later_bytes
+        return spent_bytes + restart_bytes < missing_bytes + later_bytes
 
     def _has_cheaper_path(self, target: Target, record: EncodedRecord) -> bool:
         """Return whether a neighbour offers deltas that are smaller than the rest of the whole model target."""
