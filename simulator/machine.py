@@ -128,7 +128,9 @@ class Machine(abc.ABC):
             host for host in self._fleet.hosts if host.id not in network.nat_peers and host.is_responsive
         ]
         addresses = [network.addresses.get(host.id, host.member.address) for host in dialable]
-        is_known = any(member.address in addresses for member in self.ledger.roster.members)
+        roster, recovery_rounds = self.ledger.roster, {item.round for item in self.ledger.recoveries.values()}
+        lost = [item.member for item in roster.former_members if item.last_round in recovery_rounds]
+        is_known = any(member.address in addresses for member in (*roster.members, *lost))
         return [] if is_known else addresses
 
     def renew_key(self) -> None:

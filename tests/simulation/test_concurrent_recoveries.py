@@ -187,3 +187,25 @@ def test_one_recovery_ends_a_rival_freeze_that_only_the_frozen_peers_site_knows_
         correct_recovery(simulation, majority)
 
         wait_until_voting(simulation, [*majority, frozen])
+
+
+def test_repeated_attempt_removes_no_majority_that_has_committed_since_the_survey(tmp_path, monkeypatch):
+    with open_simulation(*[1] * 9) as simulation:
+        allow_several_histories(simulation)
+        minority, majority = simulation.hosts[:4], simulation.hosts[4:]
+        cut_id = simulation.partition(minority, majority)
+        simulation.run_for(20.0)
+        command = SimulatedCommand(simulation, minority[0], tmp_path, monkeypatch)
+
+        def reconnect_briefly(order):
+            simulation.heal_partition(cut_id)
+            simulation.wait_for_round(order.last_round + 2, minority)
+            simulation.partition(minority, majority)
+            simulation.run_for(20.0)
+
+        command.before_freeze = reconnect_briefly
+
+        with pytest.raises(ConflictError, match="would be removed may be running"):
+            command.run_attempts()
+
+        assert all(len(host.ledger.roster.members) == 9 for host in minority)

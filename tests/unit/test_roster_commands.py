@@ -102,6 +102,23 @@ def test_replacement_inherits_only_the_addresses_that_are_still_valid(
     assert (config.listen_address, config.api_address) == expected_addresses
 
 
+def test_replacement_inherits_no_address_that_an_earlier_replacement_has_changed(tmp_path):
+    rows = [InventoryRow(f"p{index}", "a", f"10.0.0.{index + 1}:7000") for index in range(5)]
+    create_fleet(rows, MODEL, Settings(), tmp_path)
+    admin = AdminDirectory(tmp_path / "admin")
+    ledger = Ledger.from_genesis(admin.read_genesis())
+    member = msgspec.structs.replace(ledger.roster.members[0], id=5, address="10.0.0.9:7001")
+    change = sign_change(ledger.roster, 0, admin.sign, members=(member,), removed=(0,))
+    record = ledger.build_record(ledger.record.body.model, live_peers=31, change=change)
+    ledger = ledger.advance(Commit(record, 63))
+
+    (config,) = Enrolment(
+        admin, ledger, {6: InventoryRow("p0", "a", member.address)}, tmp_path / "peers"
+    )._configs
+
+    assert config.listen_address == member.address
+
+
 @pytest.mark.parametrize("token", ["secret\nsecond", "secret\u20ac"])
 def test_token_that_fits_no_header_is_refused_without_showing_it(token, tmp_path):
     (tmp_path / "api.token").write_text(token, "utf-8")

@@ -145,11 +145,17 @@ def _create_repeated_draft(
     rows: Sequence[InventoryRow],
     abandons_newer_history: bool,
 ) -> RecoveryDraft:
-    """Raises ConflictError if the draft would give up a peer or a recovery that preview would not."""
+    """Raises ConflictError if the draft would give up a peer, a round or a recovery that preview would not."""
     draft = RecoveryDraft(status, rows, preview.recovery_status)
     if lost_ids := set(draft.edit.removed).difference(preview.edit.removed):
         raise ConflictError(
             f"no answer from {_format_list(draft.parent.roster.list_names(sorted(lost_ids)))}"
+        )
+    preview_round = preview.recovery_status.plan.committed_round
+    if draft.edit.removed and status.plan.committed_round > preview_round:
+        raise ConflictError(
+            f"round {status.plan.committed_round} is committed, and the first survey ended with round "
+            f"{preview_round}, so the peers that would be removed may be running"
         )
     if (
         not abandons_newer_history

@@ -6,6 +6,7 @@ from collections.abc import Collection
 from hubfleet.components import PeerComponents
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.errors import ChangeRefusedError
+from hubfleet.ledger.former_addresses import list_former_entries
 from hubfleet.ledger.roster import Roster
 from hubfleet.overlay.election import Status
 from hubfleet.runtime.tasks import collect_responses
@@ -29,6 +30,8 @@ async def check_dialable_members(components: PeerComponents, roster: Roster) -> 
         live_ids = [item for item in old_ids - unmoved_ids if has_bit(live_peers, item)]
         if not await _is_any_reachable(components, old_roster, live_ids):
             return
+    if await _is_own_address_doubtful(components):
+        kept_ids.discard(components.context.peer_id)
     if not await _is_any_reachable(components, roster, kept_ids):
         raise ChangeRefusedError(
             "no member that stays dialable is known to accept connections from other sites at its "
@@ -39,6 +42,15 @@ async def check_dialable_members(components: PeerComponents, roster: Roster) -> 
 
 def _list_dialable_ids(roster: Roster) -> set[int]:
     return {item for peer_ids in roster.dialable_sites.values() for item in peer_ids}
+
+
+async def _is_own_address_doubtful(components: PeerComponents) -> bool:
+    """The dial-back status of a peer that has moved may come from connections to a former address."""
+    context = components.context
+    entries = list_former_entries(context.genesis.roster, context.ledger)
+    if all(item.id != context.peer_id for item in entries):
+        return False
+    return not await context.messenger.is_listening(context.peer_id, context.settings.request_timeout)
 
 
 async def _is_any_reachable(components: PeerComponents, roster: Roster, peer_ids: Collection[int]) -> bool:

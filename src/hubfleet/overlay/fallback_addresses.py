@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable, Sequence
 
 from hubfleet.context import PeerContext
 from hubfleet.ledger.former_addresses import list_former_entries
+from hubfleet.store.abandoned_addresses import read_abandoned_addresses
 
 DIAL_HEARTBEATS = 2
 
@@ -23,6 +24,7 @@ class FallbackDialler:
         self._context = context
         self._task: asyncio.Task[None] | None = None
         self._former_addresses: list[str] | None = None
+        self._abandoned_addresses: list[str] | None = None
         context.roster_changed.subscribe(self._discard_former_addresses)
 
     def _discard_former_addresses(self) -> None:
@@ -40,12 +42,25 @@ class FallbackDialler:
         context, turn = self._context, 0
         while True:
             await asyncio.sleep(DIAL_HEARTBEATS * context.settings.catch_up_heartbeat_interval)
-            seed_addresses = self._exclude_roster_addresses(await self.read_seed_addresses())
-            for addresses in (seed_addresses, self._list_former_addresses()):
+            seed_addresses = await self.list_seed_addresses()
+            abandoned_addresses = self._exclude_roster_addresses(await self._read_abandoned_addresses())
+            for addresses in (seed_addresses, self._list_former_addresses(), abandoned_addresses):
                 if addresses:
                     address = addresses[turn % len(addresses)]
                     context.tasks.spawn(context.messenger.address_finder.contact_address(address))
             turn += 1
+
+    async def list_seed_addresses(self) -> list[str]:
+        return self._exclude_roster_addresses(await self.read_seed_addresses())
+
+    async def _read_abandoned_addresses(self) -> list[str]:
+        """They matter until this peer has the ledger of the recovery. The file changes only while the store opens."""
+        if self._context.installed_epoch <= self._context.ledger.epoch:
+            return []
+        if self._abandoned_addresses is None:
+            disk = self._context.disk
+            self._abandoned_addresses = await disk.run(lambda: read_abandoned_addresses(disk))
+        return self._abandoned_addresses
 
     def _list_former_addresses(self) -> list[str]:
         """A member may have stayed at one of them, if the change of its address was a mistake."""

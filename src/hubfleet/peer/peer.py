@@ -161,7 +161,7 @@ class Peer:
             components.replica_repair,
             components.expiry_log,
             self._recovery_copies,
-            LostPeerDialler(context),
+            LostPeerDialler(context, components.links.fallback),
             components.pending_keys,
             self._publisher,
         ):

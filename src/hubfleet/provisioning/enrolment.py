@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 
 from hubfleet.errors import ConfigurationError
-from hubfleet.ledger.former_addresses import list_former_entries
+from hubfleet.ledger.former_addresses import list_entries
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Member
 from hubfleet.provisioning.admin import AdminDirectory
@@ -81,15 +81,15 @@ class Enrolment:
         return None
 
     @cached_property
-    def _former_entries(self) -> list[Member]:
-        return list_former_entries(self._admin.read_genesis().roster, self._ledger)
+    def _roster_entries(self) -> list[Member]:
+        return list_entries(self._admin.read_genesis().roster, self._ledger)
 
     def _inherit_addresses(self, row: InventoryRow) -> InventoryRow:
         former, member = self._find_inherited_config(row.name), self._ledger.roster.by_name.get(row.name)
         if former is None or member is None:
             return row
-        # `members update --address` does not change the directory that the operator keeps.
-        entries = [member, *(item for item in self._former_entries if item.id == member.id)]
+        # The operator's directory misses `members update --address`, and a replacement into another one.
+        entries = [member, *(item for item in self._roster_entries if item.name == member.name)]
         old_hosts, old_ports = map(set, zip(*(parse_address(item.address) for item in entries), strict=True))
         host, port = parse_address(row.address)
         old_hosts, old_ports = old_hosts - {host}, old_ports - {port}

@@ -1,8 +1,9 @@
 """Exchanges recoveries with the peers that one removed, if they can dial none of its survivors (rule S11).
 
 A lost majority that returns is suspended at its first contact with a survivor, and usually dials one itself. If all
-survivors are outbound-only, it would go on with its own history. So would the survivors, once the majority has undone
-the recovery, and therefore the dials go on after a contact. See journal/outbound-only-sites.md.
+survivors are outbound-only or have moved, it would go on with its own history. So would the survivors, once the
+majority has undone the recovery, and therefore the dials go on after a contact.
+See journal/outbound-only-sites.md.
 """
 
 import asyncio
@@ -10,13 +11,17 @@ import asyncio
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.roster import Member
+from hubfleet.overlay.fallback_addresses import FallbackDialler
 
 DIAL_HEARTBEATS = 2
 
 
 class LostPeerDialler:
-    def __init__(self, context: PeerContext) -> None:
+    def __init__(self, context: PeerContext, fallback: FallbackDialler) -> None:
         self._context = context
+        self._fallback = fallback
+        self._moved_ids: dict[tuple[int, bytes], set[int]] = {}
+        """By the round of a recovery and the roster's digest, so that no commit decodes the changes again."""
 
     async def run(self) -> None:
         context = self._context
@@ -25,10 +30,13 @@ class LostPeerDialler:
                 await context.ledger_changed.wait()
             for member in members:
                 context.tasks.spawn(context.messenger.address_finder.contact_address(member.address))
+                if seed_addresses := await self._fallback.list_seed_addresses():
+                    address = context.rng.choice(seed_addresses)
+                    context.tasks.spawn(context.messenger.address_finder.contact_address(address))
                 await asyncio.sleep(DIAL_HEARTBEATS * context.heartbeat_interval)
 
     def _list_lost_members(self) -> list[Member]:
-        """Return the dialable peers that a recovery removed, if this peer is its survivor and no live one is dialable.
+        """Return the dialable peers that a recovery removed, if they can dial no live survivor and this is one.
 
         The links dial an address that a member has taken over.
         """
@@ -42,13 +50,28 @@ class LostPeerDialler:
             id_count = roster.get_parameters(recovery.round).id_count
             survivors = [peer_id for peer_id in roster.by_id if peer_id < id_count]
             live_survivors = (peer_id for peer_id in survivors if has_bit(live_peers, peer_id))
-            if context.peer_id in survivors and all(map(roster.is_outbound_only, live_survivors)):
+            dialable_ids = {peer_id for peer_id in live_survivors if not roster.is_outbound_only(peer_id)}
+            if context.peer_id in survivors and dialable_ids <= self._find_moved_ids(recovery.round):
                 addresses = {item.address for item in roster.members if context.is_dialable(item.id)}
                 sites = self._find_outbound_only_sites(recovery.round)
                 lost = (item.member for item in roster.former_members if item.last_round == recovery.round)
                 members += [item for item in lost if item.site not in sites and item.address not in addresses]
         context.rng.shuffle(members)
         return members
+
+    def _find_moved_ids(self, round_number: int) -> set[int]:
+        """Return the members whose address differs from that in the roster that decided round_number."""
+        context = self._context
+        key = round_number, context.roster.digest
+        if key not in self._moved_ids:
+            addresses = {member.id: member.address for member in context.genesis.roster.members}
+            for entry in context.ledger.changes:
+                if entry.round < round_number:
+                    addresses |= {member.id: member.address for member in entry.signed.decode().members}
+            moved_ids = {item.id for item in context.roster.members if addresses.get(item.id) != item.address}
+            self._moved_ids = {other: ids for other, ids in self._moved_ids.items() if other[1] == key[1]}
+            self._moved_ids[key] = moved_ids
+        return self._moved_ids[key]
 
     def _find_outbound_only_sites(self, round_number: int) -> tuple[str, ...]:
         """Return those of the roster that decided round_number."""

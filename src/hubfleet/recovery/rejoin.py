@@ -8,8 +8,12 @@ from functools import partial
 from hubfleet.aggregation.vector_store import UPDATE_DIRECTORY
 from hubfleet.archive.symbol_file import SYMBOL_DIRECTORY
 from hubfleet.components import PeerComponents
+from hubfleet.consensus.state import CHANGES_PATH
+from hubfleet.ledger.change import CommittedChange
+from hubfleet.ledger.roster import Roster
 from hubfleet.storage.disk import Disk
-from hubfleet.storage.durable import TEMPORARY_SUFFIX
+from hubfleet.storage.durable import TEMPORARY_SUFFIX, decode_with_checksum
+from hubfleet.store.abandoned_addresses import add_abandoned_addresses
 from hubfleet.store.files import ABANDONED_DIRECTORY, ARCHIVE_DIRECTORY, RECENT_DIRECTORY
 from hubfleet.store.round_store import RoundStore
 
@@ -35,6 +39,7 @@ async def _abandon_files(components: PeerComponents, first_round: int) -> None:
     Its symbols, and the updates that are based on it, are valid on that branch.
     """
     context = components.context
+    await context.disk.run(partial(_save_addresses, context.disk, context.genesis.roster))
     store = RoundStore(context, components.state.report_error)
     await store.load()
     parent = await store.read_commit(first_round - 1)
@@ -45,6 +50,15 @@ async def _abandon_files(components: PeerComponents, first_round: int) -> None:
     await context.disk.run(
         partial(_move_files, context.disk, first_rounds, context.required_epoch.timeline_id)
     )
+
+
+def _save_addresses(disk: Disk, first_roster: Roster) -> None:
+    """The peer goes back to its provisioned ledger, whose addresses may all be outdated. Blocks."""
+    try:
+        changes = decode_with_checksum(disk.read(CHANGES_PATH), tuple[CommittedChange, ...])
+    except (OSError, ValueError):
+        return
+    add_abandoned_addresses(disk, first_roster, changes)
 
 
 async def _save_whole_models(store: RoundStore, first_round: int) -> None:
