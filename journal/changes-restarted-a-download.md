@@ -14,4 +14,4 @@
 
 **Also found.** A `model set` during a download is a change of a whole model, also in `compact`: 62 and 63 s at 39.5 s per model. The bound of 1.5 downloads is physical, and the guarantees now name the case. `init` does not warn of it.
 
-**Test.** `test_commits_sooner_than_the_period_leave_a_site_at_most_two_downloads_behind`.
+**Tests.** `test_commits_sooner_than_the_period_leave_a_site_at_most_two_downloads_behind`, and `test_compact_site_catches_up_in_time_beside_a_rollback`, which is expected to fail.

@@ -4,7 +4,7 @@ import contextlib
 
 import pytest
 
-from hubfleet.ledger.roster import ALL_SITES, Settings
+from hubfleet.ledger.roster import ALL_SITES, Precision, Settings
 from simulator import Simulation, Site
 from simulator.deltas import create_delta
 from simulator.large_fleet import scale_flow_control
@@ -82,6 +82,20 @@ def test_commits_sooner_than_the_period_leave_a_site_at_most_two_downloads_behin
             held_round = min(host.peer.components.disseminator.held_round for host in site)
             lag = simulation.now - commit_times.get(held_round + 1, simulation.now)
             assert lag < 2 * download_seconds + 7
+
+
+@pytest.mark.xfail(raises=Violation, strict=True, reason="the change of a replacement is a whole model")
+def test_compact_site_catches_up_in_time_beside_a_rollback():
+    """The link is just fast enough for `init` not to warn."""
+    with run_fleet(1, 40, Settings(300.0, 10.0, precision=Precision.COMPACT)) as (simulation, site, others):
+        simulation.partition(site, others)
+        simulation.wait_for_round(3, others)
+        simulation.heal_all()
+        simulation.run_for(19)
+
+        simulation.operator.set_model(others[0], simulation.history.models[2], 2)
+
+        simulation.wait_for_round(4, site)
 
 
 def test_site_with_a_slower_link_than_stated_finishes_a_download():
