@@ -6,19 +6,22 @@ working directory moves into the overlay too.
 
 import builtins
 import contextlib
+import gc
 import io
 import os
+import posix
 import shutil
 import stat
 import sys
 from collections.abc import Callable
 from pathlib import Path
+from types import FunctionType
 from typing import Any
 
 MAX_FILE_COUNT = 8
 """Only the latest written files are kept, since each may be a model."""
 _READING_FUNCTIONS = ("stat", "lstat", "access", "listdir", "scandir", "listxattr")
-_IGNORED_FUNCTIONS = ("remove", "unlink", "rmdir", "link", "symlink", "chmod", "chown", "utime", "truncate")
+_IGNORED_FUNCTIONS = ("rmdir", "link", "symlink", "chmod", "chown", "utime", "truncate")
 _NATIVE_WRITERS = (
     ("torch", "save", "f"),
     ("safetensors.numpy", "serialize_file", "filename"),
@@ -26,6 +29,7 @@ _NATIVE_WRITERS = (
 )
 """The module, the function, and the name of its second parameter, which is the path."""
 _open, _open_descriptor, _stat, _mkdir, _unlink = io.open, os.open, os.stat, os.mkdir, os.unlink
+_import = builtins.__import__
 _PATH_TYPES = (str, bytes, os.PathLike)
 
 
@@ -47,31 +51,59 @@ def _copy_file(source: str, destination: str) -> None:
         shutil.copyfileobj(reader, writer)
 
 
+def _replace_references(replacements: dict[Callable[..., Any], Callable[..., Any]]) -> None:
+    """Replace each key in modules, dictionaries and default arguments, where `from os import remove` has put it.
+
+    posix and _io serve the import system. In a class, a replacement would become a method.
+    """
+    by_id = {id(original): replacement for original, replacement in replacements.items()}
+    excluded_ids = {id(globals()), id(vars(posix)), id(vars(sys.modules["_io"]))}
+    for item in gc.get_referrers(*replacements):
+        if isinstance(item, dict) and id(item) not in excluded_ids and "__module__" not in item:
+            item.update({key: by_id[id(value)] for key, value in list(item.items()) if id(value) in by_id})
+    for item in gc.get_objects():
+        if type(item) is FunctionType and not by_id.keys().isdisjoint(map(id, item.__defaults__ or ())):
+            item.__defaults__ = tuple(by_id.get(id(value), value) for value in item.__defaults__ or ())
+
+
 class FileOverlay:
-    """The copy of a file has the same absolute path, below directory. Deletions have no effect."""
+    """The copy of a file has the same absolute path, below directory. A deletion affects only a copy."""
 
     def __init__(self, directory: str) -> None:
         self._directory = os.path.realpath(directory)
         self._copies: dict[str, None] = {}
         """In the order of their latest write."""
+        self._unwrapped_writers = list(_NATIVE_WRITERS)
 
     def install(self) -> None:
         """This lasts until the process exits."""
         _create_directories(working_directory := self._directory + os.getcwd())
         os.chdir(working_directory)
-        builtins.open = io.open = self._open_file
         functions: dict[str, Callable[..., Any]] = {
             **{name: self._wrap_reader(getattr(os, name)) for name in _READING_FUNCTIONS},
             **dict.fromkeys(_IGNORED_FUNCTIONS, lambda *args, **kwargs: None),
             **dict.fromkeys(("rename", "replace"), self._rename_file),
+            **dict.fromkeys(("remove", "unlink"), self._remove_file),
             "open": self._open_descriptor,
             "mkdir": lambda path, *args, **kwargs: _create_directories(self._get_paths(path)[1]),
         }
-        vars(os).update(functions)
-        for module_name, function_name, parameter_name in _NATIVE_WRITERS:
-            if module := sys.modules.get(module_name):
-                function = self._wrap_writer(getattr(module, function_name), parameter_name)
-                setattr(module, function_name, function)
+        _replace_references(
+            {_open: self._open_file} | {getattr(os, name): functions[name] for name in functions}
+        )
+        self._wrap_imported_writers()
+        builtins.__import__ = self._import_module
+
+    def _import_module(self, *args: Any, **kwargs: Any) -> Any:
+        module = _import(*args, **kwargs)
+        self._wrap_imported_writers()
+        return module
+
+    def _wrap_imported_writers(self) -> None:
+        for writer in list(self._unwrapped_writers):
+            module_name, function_name, parameter_name = writer
+            if function := getattr(sys.modules.get(module_name), "__dict__", {}).get(function_name):
+                self._unwrapped_writers.remove(writer)
+                _replace_references({function: self._wrap_writer(function, parameter_name)})
 
     def _get_paths(self, path: Any) -> tuple[str, str]:
         """Return the paths of the original and of its copy."""
@@ -113,6 +145,11 @@ class FileOverlay:
         elif dir_fd is None:
             path = self._resolve_read(path)
         return _open_descriptor(path, flags, mode, dir_fd=dir_fd)
+
+    def _remove_file(self, path: Any, *, dir_fd: int | None = None) -> None:
+        if dir_fd is None:
+            with contextlib.suppress(OSError):
+                _unlink(self._get_paths(path)[1])
 
     def _rename_file(self, src: Any, dst: Any, **kwargs: Any) -> None:
         source = self._resolve_read(src)

@@ -78,6 +78,12 @@ FILE_OPERATIONS = {
     "directory": "(new := path.parent / str(number) / 'a').mkdir(parents=True); (new / 'b').write_text('x')",
     "safetensors": "safetensors.numpy.save_file({}, path); assert path.read_bytes() != b'trained'",
     "torch": "torch.save(7, f=path); assert torch.load(path) == 7",
+    "late torch": "from torch import save; save(7, path)",
+    "text array": "assert np.loadtxt(path, str) != ''; np.savetxt(path, [7]); assert np.loadtxt(path) == 7",
+    "imported function": "remove(path)",
+    "archive": "bz2.open(path, 'wb').close(); tarfile.open(path, 'w').close()",
+    "lock": "(lock := path.with_suffix('.lock')).touch(exist_ok=False); lock.unlink()",
+    "deleted temporary file": "tempfile.NamedTemporaryFile(dir=path.parent).close()",
 }
 
 
@@ -86,9 +92,10 @@ FILE_OPERATIONS = {
     ("method_name", "is_absolute"), [("configure_train", True), ("aggregate_train", False)]
 )
 def test_strategy_reads_files_but_changes_none(write_app, tmp_path, operation, method_name, is_absolute):
-    imports = "import os, pathlib, shutil, tempfile, safetensors.numpy\n"
-    if operation == "torch":
+    imports = "import bz2, os, pathlib, shutil, tarfile, tempfile, safetensors.numpy\nfrom os import remove\n"
+    if "torch" in operation:
         pytest.importorskip("torch")
+    if operation == "torch":
         imports += "import torch\n"
     (path := tmp_path / "outputs" / "best.npz").parent.mkdir()
     path.write_bytes(b"trained")
@@ -194,3 +201,12 @@ def test_log_that_is_open_before_the_start_gets_no_synthetic_result(write_app, t
     write_app("log = open('results.log', 'a')\n" + source)
     load_node()
     assert (tmp_path / "results.log").read_text() == ""
+
+
+@pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="the overlay renames only files")
+def test_strategy_reads_a_directory_that_it_has_renamed(write_app):
+    statement = (
+        "os.mkdir('new'); np.save('new/a', 1); os.rename('new', str(number)); np.load(f'{number}/a.npy')"
+    )
+    write_app("import os\n" + create_override_source("aggregate_train", statement))
+    load_node()
