@@ -81,3 +81,46 @@ def test_model_from_before_the_declaration_keeps_the_ties_that_hold_in_it(create
     assert read_ties() == ()
     set_file(equal)
     assert read_ties() == ()
+
+
+def create_tie(names):
+    return tuple(map(View, names))
+
+
+@pytest.fixture
+def tied_fleet(create_workload, tmp_path):
+    """Return a fleet, and a function that sets a model with the given ties and returns its round."""
+    fleet, path = create_workload().fleet, tmp_path / "model.safetensors"
+
+    def set_model(*groups):
+        kinds = TensorKinds((), tuple(map(create_tie, groups)))
+        path.write_bytes(encode_weights(dict.fromkeys("abcdefg", MATRIX), kinds.encode_metadata()))
+        return commit(fleet, "model", "set", "--file", path)
+
+    return fleet, set_model
+
+
+def read_current_ties(fleet):
+    client = AdminClient.from_peer_directory(fleet.get_peer_directory(fleet.names[0]))
+    genesis = AdminDirectory(fleet.directory / "fleet" / "admin").read_genesis()
+    return set(client.get_ledger().find_model_format(genesis).ties)
+
+
+def test_rollback_to_a_round_with_ties_keeps_the_later_ones(tied_fleet):
+    fleet, set_model = tied_fleet
+    round_number = set_model("ab", "fg")
+    set_model("abc", "de")
+    commit(fleet, "model", "set", "--round", round_number)
+    assert read_current_ties(fleet) == set(map(create_tie, ("abc", "de", "fg")))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its header declares that nothing is tied")
+def test_export_keeps_the_ties_that_a_rollback_has_added(tied_fleet, tmp_path):
+    fleet, set_model = tied_fleet
+    round_number = set_model()
+    set_model("ab")
+    round_number = commit(fleet, "model", "set", "--round", round_number)
+    client = AdminClient.from_peer_directory(fleet.get_peer_directory(fleet.names[0]))
+    (path := tmp_path / "export.safetensors").write_bytes(client.get_model_file(round_number))
+    commit(fleet, "model", "set", "--file", path)
+    assert read_current_ties(fleet) == {create_tie("ab")}

@@ -25,6 +25,7 @@ from hubfleet.model.kinds import (
     resolve_kinds,
     select_intact_ties,
 )
+from hubfleet.model.ties import merge_ties
 from hubfleet.runtime.text import format_list
 
 
@@ -58,7 +59,7 @@ def set_model(
             source_round,
             (model_format := ledger.find_model_format(genesis, source_round)),
         )
-    if not (model_format.ties or (path and _has_declaration(model))):
+    if not (path and _has_declaration(model)):
         model_format = _add_ties(
             model, model_format, (ledger.find_model_format(genesis, item) for item in rounds)
         )
@@ -114,7 +115,8 @@ def _add_ties(model: bytes, model_format: ModelFormat, formats: Iterable[ModelFo
     for item in formats:
         is_related = any(tensor.name in names for tensor in parse_header(item.header).tensors)
         if is_related and (item.ties or _has_declaration(item.header)):
-            if not (ties := select_intact_ties(item.ties, model)):
+            ties = merge_ties(model_format.ties, select_intact_ties(item.ties, model))
+            if ties == model_format.ties:
                 break
             kinds = TensorKinds(ties=ties).extend_statistics(model_format.create_layout().statistics)
             return ModelFormat(model_format.header, kinds.statistics, ties)

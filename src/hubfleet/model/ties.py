@@ -35,6 +35,16 @@ Tie: TypeAlias = tuple[View, ...]
 """The views of one storage. Where they overlap, the first one decides the value."""
 
 
+def merge_ties(ties: tuple[Tie, ...], further_ties: Sequence[Tie]) -> tuple[Tie, ...]:
+    """Add each of further_ties that extends all the ties with which it shares a tensor, and replaces them."""
+    for tie in further_ties:
+        names = {view.name for view in tie}
+        overlapping = [item for item in ties if any(view.name in names for view in item)]
+        if all(set(item) < set(tie) for item in overlapping):
+            ties = (*(item for item in ties if item not in overlapping), tie)
+    return ties
+
+
 def create_views(tie: Tie, tensors: Mapping[str, Array], dtype: DType | None = None) -> dict[str, Array]:
     """Return arrays with the shapes of tensors, in the order of tie, that share one new storage of zeros."""
     length = max(view.compute_end(tensors[view.name].shape) or 0 for view in tie)
