@@ -99,6 +99,11 @@ def test_scale_after_a_zero_bias_in_a_list_is_a_parameter():
     assert classify_list([KERNEL, ZEROS, ONES, KERNEL]) == []
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two LayerNorms have the same values")
+def test_variance_between_a_scale_and_a_zero_slope_in_a_list_is_a_statistic():
+    assert 3 in classify_list([KERNEL, ONES, ZEROS, ONES, ZEROS])
+
+
 def test_variance_of_another_shape_needs_a_mean():
     assert classify_list([np.zeros((3, 3)), np.ones((3, 3)), np.ones((2, 2)), np.ones((2, 2))]) == [0, 1]
 
