@@ -1,7 +1,10 @@
 """A short pause of a relay or a shard owner does not make a slow site upload anything twice."""
 
+import asyncio
+
 import pytest
 
+from hubfleet.aggregation.transfer import Transfers
 from hubfleet.ledger.roster import Settings
 from simulator import Simulation, Site
 from simulator.checkers.p4_catch_up import CatchUpChecker
@@ -72,3 +75,28 @@ def test_confirmed_chunks_stay_on_a_shard_owner_that_was_excluded_for_one_round(
 
     wait_for_updates(simulation, base_round, 10 * UPLOAD_SECONDS, site)
     assert sum(item.size for item in list_uploads(transfers, site)) < 1.1
+
+
+def test_site_returns_to_a_stalled_relay_once_its_upload_advances(slow_upload, monkeypatch):
+    """On a congested link, the root's handshakes with the hubs can outlast the timeout of a stall."""
+    simulation, site, base_round, transfers = slow_upload
+    root, push_chunks = list_uploads(transfers, site)[0].source, Transfers.push_chunks
+    end_time = simulation.now + 50.0
+
+    async def push_late(self, *arguments):
+        if self._context.peer_id == root.id:
+            await asyncio.sleep(end_time - simulation.now)
+        await push_chunks(self, *arguments)
+
+    async def restart_senders(peer):
+        for task, _ in peer.components.relay._outputs[0].upload._senders.values():
+            task.cancel()
+        peer.components.relay._outputs[0].upload._senders.clear()
+
+    monkeypatch.setattr(Transfers, "push_chunks", push_late)
+    simulation.call_peer(root, restart_senders)
+    other = next(host for host in site if host is not root)
+    simulation.run_until(lambda: list_uploads(transfers, [other]), 50, "the bypass")
+
+    wait_for_updates(simulation, base_round, 10 * UPLOAD_SECONDS, site)
+    assert sum(item.size for item in list_uploads(transfers, site)) < 1.4

@@ -16,10 +16,6 @@ MAX_PLAN_AGE_HEARTBEATS = 1.5
 STALL_TIMEOUT_FACTOR = 2  # In failure timeouts. By then, the replica has left its own failed hub or relay.
 
 
-class StallError(TimeoutError):
-    """A replica answers, and does not move a vector on. Its further answers therefore refute nothing."""
-
-
 class RelayProgress:
     """For each base round, a count that grows while this peer moves the vectors that it holds towards a hub."""
 
@@ -68,7 +64,7 @@ class StallMonitor:
         self._may_restart_timeout = True
 
     def check_progress(self, count: int) -> bool:
-        """Call once per heartbeat. Return whether count has changed, or raise StallError if the replica stalls.
+        """Call once per heartbeat. Return whether count has changed, or raise TimeoutError if the replica stalls.
 
         The timeout runs while a plan collects updates, once the vector has missed a commit, and always at HUNG_COUNT.
         It stops while no heartbeat confirms the plan: the site's link may be down, which stalls every replica.
@@ -88,7 +84,7 @@ class StallMonitor:
         if (is_late or count == HUNG_COUNT) and not ledger.roster.is_paused:
             self._stalled_seconds += context.heartbeat_interval
         if self._stalled_seconds > STALL_TIMEOUT_FACTOR * context.settings.failure_timeout:
-            raise StallError(f"the holder has made no progress for {self._stalled_seconds:.0f} s")
+            raise TimeoutError(f"the holder has made no progress for {self._stalled_seconds:.0f} s")
         return False
 
     def check_rounds(self, replica: int, offer_seconds: float) -> None:

@@ -7,8 +7,8 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from typing import NoReturn
 
-from hubfleet.aggregation.progress import CONGESTED_LAN_SECONDS, StallError, StallMonitor
-from hubfleet.aggregation.routes import Routes
+from hubfleet.aggregation.progress import CONGESTED_LAN_SECONDS, HUNG_COUNT, StallMonitor
+from hubfleet.aggregation.routes import Routes, SlowPortError
 from hubfleet.aggregation.transfer import SETTLED_REASON, Transfers
 from hubfleet.aggregation.vector_store import Entry, VectorKind
 from hubfleet.aggregation.weighted_sum import WeightedSum
@@ -126,25 +126,29 @@ class ReplicaClient:
         relays: Sequence[int],
         get_remaining_share: Callable[[], float],
     ) -> None:
-        """Run beside a transfer over the uplink that bypasses relays. Return once one of them can replace it.
+        """Run beside a transfer over the uplink that bypasses relays. Return once one of them moves it on.
 
-        A relay that was only paused continues its own upload, so that both would take twice as long.
+        A relay that was paused, or waited for that uplink, continues its own upload. Both would take twice as long.
         """
         routes = self._routes
 
         def is_early() -> bool:
             return get_remaining_share() > 1 / 2
 
-        for relay in itertools.cycle([item for item in relays if not routes.has_stalled(item)]):
+        def get_count(vector: WeightedSum, relay: int) -> int:
+            return self._transfers.progress.replica_counts[vector.manifest.base_round][relay]
+
+        for relay in itertools.cycle([item for item in relays if not routes.has_slow_port(item)]):
             await asyncio.sleep(self._context.heartbeat_interval)
             if is_early() and relay not in routes.get_absent_peers():
                 with suppress(OSError):
-                    await self.copy_vector(vector := await get_vector(), kind, [relay])
+                    vector = await get_vector()
+                    last_count = get_count(vector, relay)
+                    await self.copy_vector(vector, kind, [relay])
                     start_time = get_time()
-                    await self.copy_vector(
-                        vector, kind, [relay]
-                    )  # Only an offer, which shows a congested port.
-                    if get_time() - start_time < CONGESTED_LAN_SECONDS and is_early():
+                    await self.copy_vector(vector, kind, [relay])  # Only an offer.
+                    is_prompt = get_time() - start_time < CONGESTED_LAN_SECONDS
+                    if is_prompt and get_count(vector, relay) not in (last_count, HUNG_COUNT) and is_early():
                         return routes.clear_suspicion(relay)
         await asyncio.get_running_loop().create_future()
 
@@ -224,7 +228,7 @@ class ReplicaClient:
         start_time = get_time()
         result = await run_until_first(copy_to_first(), copy_to_backup())
         if result is None or result[0] != replica:
-            self._routes.suspect(replica, StallError(), start_time)
+            self._routes.suspect(replica, SlowPortError(), start_time)
         return result or await self.copy_vector(vector, kind, others)
 
     async def probe_peer(self, entry: Entry, peer_id: int, may_forward: bool = False) -> bool:

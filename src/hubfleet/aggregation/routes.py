@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 from collections.abc import Callable, Collection
 
-from hubfleet.aggregation.progress import StallError
 from hubfleet.aggregation.site_tree import SiteTree
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
@@ -20,6 +19,10 @@ SITE_START_HEARTBEATS = 0.5
 REMOTE_REPLICA_COUNT = 3
 CACHED_TREE_COUNT = 4
 STANDBY_COUNT = 8
+
+
+class SlowPortError(TimeoutError):
+    """A copy to another peer was much faster. Once the port is idle, its prompt answers refute nothing."""
 
 
 class ReportSilentPeer(Message, frozen=True):
@@ -42,7 +45,7 @@ class Routes:
         self._links = links
         self._current_plan = current_plan
         self._suspects: dict[int, float] = {}
-        self._stall_end_times: dict[int, float] = {}
+        self._slow_port_end_times: dict[int, float] = {}
         self._trees: dict[tuple[int, int], SiteTree] = {}  # By roster version and base round.
 
     def get_tree(self, base_round: int) -> SiteTree:
@@ -71,14 +74,14 @@ class Routes:
             context.tasks.spawn(send_report(context, plan, ReportSilentPeer(peer_id)))
         timeout = SUSPICION_TIMEOUT_FACTOR * context.settings.failure_timeout
         self._suspects[peer_id] = now + (timeout if is_slow else context.heartbeat_interval)
-        if isinstance(error, StallError):
-            self._stall_end_times[peer_id] = now + timeout
+        if isinstance(error, SlowPortError):
+            self._slow_port_end_times[peer_id] = now + timeout
 
     def clear_suspicion(self, peer_id: int) -> None:
         self._suspects.pop(peer_id, None)
 
-    def has_stalled(self, peer_id: int) -> bool:
-        return self._stall_end_times.get(peer_id, now := get_time()) > now
+    def has_slow_port(self, peer_id: int) -> bool:
+        return self._slow_port_end_times.get(peer_id, now := get_time()) > now
 
     def has_timed_out(self, peer_id: int) -> bool:
         """Return whether peer_id is avoided for a timeout, and not only for a quick failure."""
