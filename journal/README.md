@@ -19,6 +19,8 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A relay noticed its slow uplink only after it had become a hub](late-uplink-check.md)
 - [A refused vector withdrew its peer's vote](refused-vector-withdrew-vote.md)
 - [A restarted coordinator ignored the latest close](restarted-coordinator-missed-the-close.md)
+- [A returning majority never met survivors that had moved](moved-survivors-never-met-the-majority.md)
+- [A rollback to a round with some ties dropped the later ones](rollback-dropped-later-ties.md)
 - [A rollback untied the tied tensors](rollback-untied-tensors.md)
 - [A round could start new plans for ever](endless-plans.md)
 - [A second late failover defers most updates more often](draft-lost-with-its-hub.md)
@@ -45,6 +47,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Repeated outages kept a stalled relay](repeated-outages-kept-a-stalled-relay.md)
 - [Replacing a coordinator](failover.md)
 - [Senders reported healthy hubs as slow](false-slow-hubs.md)
+- [The check of a Flower app changed files through functions that were bound earlier](overlay-missed-bound-functions.md)
 - [The restart for a new layout overstated the memory, and leaked a model](layout-restart-leaked-a-model.md)
 - [The round as one state machine](round-state-machine.md)
 - [The rule for the last 1% closed empty rounds](last-percent-closed-empty-rounds.md)
@@ -108,12 +111,14 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A catch-up waited for one congested or lost source](catch-up-waited-for-one-source.md)
 - [A holder's hung disk made other peers answer 503](hung-holder-blocks-search.md)
 - [A large site finds its only path too late (open)](only-path-of-a-large-site.md)
+- [A path of deltas broke once it had outlasted 8 commits](delta-path-outlasted-the-commit-cache.md)
 - [A peer waited for another site's chunk that its own site already had](stuck-duplicate-requests.md)
 - [A peer with a failed disk forwarded no model](failed-bridge-forwards-no-model.md)
 - [A pin delayed a site's catch-up](pin-delayed-the-catch-up.md)
 - [A restarted box imported the model beside its site's delta](model-imported-beside-the-delta.md)
 - [A returning box started again if its site's importer stopped](awaited-import-lost.md)
 - [A returning box waited for the paused peers of its site](catch-up-beside-paused-peers.md)
+- [A series of changes restarted a download again and again](changes-restarted-a-download.md)
 - [A site whose peers could not dial each other was found too slowly](site-without-dials-not-found.md)
 - [A site with a saturated uplink lags although its downlink is fast](saturated-uplink-delays-downloads.md)
 - [Catching up by deltas](catch-up-by-deltas.md)
@@ -137,9 +142,12 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A full queue was taken for a wrong MTU](false-black-holes.md)
 - [A large sample count below the limit cost its site a second upload](needless-second-upload.md)
 - [A linked peer that could not dial got no model](linked-peer-cannot-dial.md)
+- [A member with a wrong address counted itself as dialable](own-wrong-address-passed-the-check.md)
 - [A nearly finished copy was abandoned for a backup that only looked fast](resumed-backup-looked-fast.md)
+- [A second replacement inherited the address from before the first](second-replacement-with-a-former-address.md)
 - [A short outage multiplied a slow site's uploads](outage-multiplied-uploads.md)
 - [A short pause of a relay made a slow site upload up to three vectors](paused-relay-tripled-an-upload.md)
+- [A site behind NAT forgot its fleet's addresses when it rejoined](rejoining-site-forgot-addresses.md)
 - [A slow site sent an update twice, or left its uplink idle](one-batch-on-a-slow-uplink.md)
 - [A wrong address for the last dialable box stranded the fleet](wrong-last-address.md)
 - [An upload that kept progressing timed out and restarted](upload-timed-out-while-progressing.md)
@@ -256,15 +264,18 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A peer that had halted under an older release halted no other](halted-before-the-upgrade.md)
 - [A peer that never started counted towards the quorum of a branch](absent-peer-in-the-quorum-of-a-branch.md)
 - [A peer with a damaged state file abandoned too few rounds](fork-behind-missing-records.md)
+- [A recovered site behind NAT ignored its seeds](recovered-site-ignored-seeds.md)
 - [A recovery deleted the last copy of a round](recovery-deleted-the-last-copy.md)
 - [A recovery expired an update in its last round](recovery-expires-an-update.md)
 - [A recovery locked out peers that were connected through others](recovery-locked-out-running-peers.md)
 - [A recovery lost the pinned round that every survivor served](recovery-lost-the-pinned-round.md)
 - [A recovery made a revoked signing key valid again](recovery-restored-a-revoked-key.md)
+- [A recovery succeeded, and its survivors stayed fenced](recovery-left-survivors-fenced.md)
 - [A recovery that kept a voted `model set` reported a failure](recovery-with-a-new-format-reported-a-failure.md)
 - [A recovery undid a removal without saying so](recovery-undid-a-removal.md)
 - [A recovery went back behind a survivor's stored rounds](recovery-behind-stored-rounds.md)
 - [A recovery's round was reported before it had 3 copies](recovery-round-without-three-copies.md)
+- [A repeated attempt of `recover` removed a majority that it had seen running](repeated-recovery-removed-a-running-majority.md)
 - [A reused peer id hid the other branch](reused-id-hid-the-other-branch.md)
 - [A round had no voters after the undo of a recovery](kept-proposal-without-voters.md)
 - [A survivor from an older release never adopted the recovery](recovery-with-a-migrated-survivor.md)
@@ -382,6 +393,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 ## Upgrades and migrations
 
 - [`upgrade` reported a timeout as a commit](upgrade-timeout-as-success.md)
+- [A box never started after a release was deleted in part](partly-deleted-release.md)
 - [A box never started after the release of its store was deleted](deleted-release-of-an-absent-box.md)
 - [A command and a peer of different releases](command-formats.md)
 - [A fleet that a newer command had changed could never be upgraded](legacy-changes.md)

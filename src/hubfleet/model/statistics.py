@@ -9,22 +9,20 @@ import re
 import string
 from collections.abc import Hashable, Iterator, Mapping, Sequence
 
-import numpy as np
-
 from hubfleet.model.header import Array, Tensor, is_float_dtype
 from hubfleet.runtime.buffers import compute_digest
 
 _STATISTIC_NAME = re.compile(r"(.*_)?(running|moving)_.*|_?(mean|var|variance|min_val|max_val)")
 _PARAMETER_NAME = re.compile(r"w|(.*_)?(weights?|bias|kernel|gamma|beta|scale|embedding)(_.*)?")
-_GAIN_NAME = re.compile(r"g|(.*_)?gain")
 
+_GAIN_NAME = re.compile(r"g|(.*_)?gain")
 _Tensors = Mapping[str, Array] | Mapping[str, Tensor]
 
 
 def find_statistics(tensors: _Tensors) -> list[str]:
     """A fleet from release 0.2.4 or earlier stores no list, and passes its header. That result must not change."""
     names = _sort_names(tensors)
-    kinds, scales = _classify_tensors(names, tensors), set(_iterate_scales(names, tensors))
+    kinds = _classify_tensors(names, tensors)
     # Equal tensors may be tied, and would diverge unless they have one kind.
     contents = {
         name: _identify_content(tensor)
@@ -37,36 +35,14 @@ def find_statistics(tensors: _Tensors) -> list[str]:
         means = [
             item for item in names[index - 1 : index] if item in contents and tensors[item].shape == shape
         ]
+        is_gain = not isinstance(tensors[name], Tensor) and _GAIN_NAME.fullmatch(_get_last_part(name))
         if (
             name in contents
-            and name not in scales
+            and not is_gain
             and _may_be_variance(tensors[name], tensors[means[0]] if means else None)
         ):
             candidates.update(contents[item] for item in (*means, name))
     return [name for name in names if kinds.get(name) or contents.get(name) in candidates]
-
-
-def _iterate_scales(names: Sequence[str], tensors: _Tensors) -> Iterator[str]:
-    """Yield the gains, and in a list the ones before a bias of zeros, unless they follow a mean of zeros."""
-
-    def is_filled(index: int, value: float, shape: tuple[int, ...]) -> bool:
-        tensor = tensors[names[index]] if 0 <= index < len(names) else None
-        return isinstance(tensor, np.ndarray) and tensor.shape == shape and bool((tensor == value).all())
-
-    bias_index, is_list = None, _is_numbered_list(names)
-    for index, name in enumerate(names):
-        if isinstance(tensor := tensors[name], Tensor):
-            return
-        if _GAIN_NAME.fullmatch(_get_last_part(name)):
-            yield name
-        elif (
-            is_list
-            and is_filled(index + 1, 0, tensor.shape)
-            and is_filled(index, 1, tensor.shape)
-            and (index - 1 == bias_index or not is_filled(index - 1, 0, tensor.shape))
-        ):
-            bias_index = index + 1
-            yield name
 
 
 def _identify_content(tensor: Array | Tensor) -> Hashable:
@@ -101,14 +77,10 @@ def _sort_names(tensors: _Tensors) -> list[str]:
     return sorted(tensors, key=lambda name: (re.sub(r"[0-9]+", lambda match: match[0].zfill(20), name), name))
 
 
-def _is_numbered_list(names: Sequence[str]) -> bool:
-    return len({name.rstrip(string.digits) for name in names}) == 1 < len(names)
-
-
 def _classify_tensors(names: Sequence[str], tensors: _Tensors) -> dict[str, bool]:
     """Return whether each tensor that a name or a BatchNorm counter classifies is a statistic."""
     kinds = dict(_classify_batch_norms(names, tensors))
-    if _is_numbered_list(names):
+    if len({name.rstrip(string.digits) for name in names}) == 1 < len(names):
         return kinds  # The names of a numbered list, such as weight_0 and weight_1, say nothing of a kind.
     for name in names:
         if _STATISTIC_NAME.fullmatch(last_part := _get_last_part(name)):

@@ -79,6 +79,7 @@ def test_gain_is_a_parameter_except_in_a_legacy_fleet(name):
     assert classify_tensors({"a": ZEROS, name: ONES}, is_legacy=True) == {"a", name}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a variance can have the same values")
 @pytest.mark.parametrize("bias", [[], [SIGNED]], ids=["without a bias", "after a bias"])
 @pytest.mark.parametrize("layer_count", [1, 2])
 def test_scale_and_bias_of_a_layer_norm_in_a_list_are_parameters(bias, layer_count):
@@ -99,7 +100,6 @@ def test_scale_after_a_zero_bias_in_a_list_is_a_parameter():
     assert classify_list([KERNEL, ZEROS, ONES, KERNEL]) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two LayerNorms have the same values")
 def test_variance_between_a_scale_and_a_zero_slope_in_a_list_is_a_statistic():
     assert 3 in classify_list([KERNEL, ONES, ZEROS, ONES, ZEROS])
 
