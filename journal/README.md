@@ -578,3 +578,6 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [The testbed](testbed.md)
 - [Trial of the manual](trial-of-the-manual.md)
 - [What can be deleted from `src/`](what-can-be-deleted.md)
+- [Four limits that no fix can remove](limits-with-an-argument.md)
+- [Checks that had been narrowed, and tests that failed now and then](restored-checks.md)
+- [Leads that the independent tests of the fixes did not follow](leads-from-the-tests-of-the-fixes.md)
