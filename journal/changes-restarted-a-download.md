@@ -15,3 +15,6 @@
 **Also found.** A `model set` during a download is a change of a whole model, also in `compact`: 62 and 63 s at 39.5 s per model. The bound of 1.5 downloads is physical, and the guarantees now name the case. `init` does not warn of it.
 
 **Tests.** `test_commits_sooner_than_the_period_leave_a_site_at_most_two_downloads_behind`, and `test_compact_site_catches_up_in_time_beside_a_rollback`, which is expected to fail.
+
+**A regression of that fix,** found by an independent test. It converted the time of the wait into bytes by the stated rate, which is 1,000 Mbit/s if none is stated, so that such a site never restarted a download and lagged by 70 s.
+The rule now counts the bytes that earlier restarts have discarded. `test_site_with_an_overstated_rate_that_returns_before_a_commit_catches_up_in_time` shows it. That site needs 52 s in the simulator, a second above the bound for true rates.

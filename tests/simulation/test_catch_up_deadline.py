@@ -17,9 +17,11 @@ MODEL_BYTES = 8e6
 
 
 @contextlib.contextmanager
-def run_fleet(site_size, download_seconds, settings, other_count=6, **options):
+def run_fleet(site_size, download_seconds, settings, other_count=6, roster_rate_factor=1.0, **options):
     """Yield a fleet at round 1, the peers of its slow site, and the others."""
-    slow_site = Site(site_size, 100.0, 8 * MODEL_BYTES / 1e6 / download_seconds)
+    slow_site = Site(
+        site_size, 100.0, 8 * MODEL_BYTES / 1e6 / download_seconds, roster_rate_factor=roster_rate_factor
+    )
     sites = slow_site, *[Site(other_count // 3, 100.0, 100.0)] * 3
     config = create_config(sites, settings, chunk_count=32, scaled_model_bytes=MODEL_BYTES, **options)
     with scale_flow_control(config.byte_scale), Simulation(config) as simulation:
@@ -62,6 +64,22 @@ def test_site_that_returns_before_a_commit_lacks_no_round_for_over_one_and_a_hal
 
         max_lag = measure_max_lag(simulation, site, 4)
         assert max_lag < download_seconds + min(lead_seconds, download_seconds - lead_seconds) + 7
+
+
+@pytest.mark.parametrize("site_size", [1, 4])
+def test_site_with_an_overstated_rate_that_returns_before_a_commit_catches_up_in_time(site_size):
+    with run_fleet(site_size, 36, Settings(120.0, 10.0), roster_rate_factor=500.0) as (
+        simulation,
+        site,
+        others,
+    ):
+        simulation.partition(site, others)
+        simulation.wait_for_round(3, others)
+        simulation.run_for(120.0 - 8)
+
+        simulation.heal_all()
+
+        assert measure_max_lag(simulation, site, 4) < 60
 
 
 @pytest.mark.parametrize("site_size", [1, 3])

@@ -1,8 +1,10 @@
 """Recoveries and removals in fleets whose members have changed their addresses."""
 
 import msgspec
+import pytest
 
-from tests.simulation.test_membership import commit_change
+from hubfleet.transport.messenger import Messenger
+from tests.simulation.test_membership import commit_change, submit_change
 from tests.simulation.test_outbound_only_sites import run_fleet
 from tests.simulation.test_recovery import recover_fleet, wait_until_suspended
 from tests.simulation.test_removal_checks import get_refusal
@@ -84,3 +86,30 @@ def test_member_with_a_wrong_address_does_not_count_itself_as_dialable():
         simulation.network.addresses[via.id] = member.address
 
         assert "no member that stays dialable" in get_refusal(simulation, via, removed=[dialable])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a moved member tests its address from its own box"
+)
+@pytest.mark.parametrize("is_address_right", [True, False], ids=["no hairpin NAT", "another listener"])
+def test_removal_through_a_moved_member_depends_on_whether_other_sites_reach_it(
+    monkeypatch, is_address_right
+):
+    is_listening = Messenger.is_listening
+
+    async def probe_port(messenger, peer_id, timeout):
+        is_own = peer_id == messenger._peer_id
+        return not is_address_right if is_own else await is_listening(messenger, peer_id, timeout)
+
+    monkeypatch.setattr(Messenger, "is_listening", probe_port)
+    with run_fleet((1, 1), (3,)) as simulation:
+        via, dialable, other, *_ = simulation.hosts
+        member = via.member
+        moved = [msgspec.structs.replace(member, address="new.invalid:1")]
+        simulation.wait_for_round(commit_change(simulation, other, updated=moved), simulation.hosts)
+        simulation.network.addresses[via.id] = (moved[0] if is_address_right else member).address
+
+        request = submit_change(simulation, via, removed=[dialable])
+        simulation.run_until(lambda: request.round or request.error, 300, "the outcome of the removal")
+
+        assert (request.error is None) == is_address_right

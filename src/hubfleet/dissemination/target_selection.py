@@ -42,6 +42,8 @@ class TargetSelector:
         self._cut_off_time = get_time()
         self._busy_time = math.inf
         """Since when this peer has had a target without a break."""
+        self._discarded_bytes = 0.0
+        """What the site had imported of the downloads that this peer has restarted since then."""
 
     def abandon_download(self, download: Download) -> None:
         self._abandon_chunks(download.target.key, download.buffer.chunks)
@@ -63,12 +65,14 @@ class TargetSelector:
         if download:
             self._check_progress(download)
             wait_seconds = get_time() - max(self._busy_time, self._cut_off_time)
-            may_restart = wait_seconds < self._context.settings.round_period
-            if may_restart and self._is_superseded(download.target, wait_seconds):
+            if wait_seconds < self._context.settings.round_period and self._is_superseded(download.target):
+                self._discarded_bytes += self._count_imported_bytes(download.target)
                 self._abandon_chunks(download.target.key, self._server.get_site_chunks(download.target))
                 download = None
         target = self._find_target(download, candidate, records)
         self._busy_time = min(self._busy_time, get_time()) if target else math.inf
+        if target is None or not self._links.has_quorum_contact():
+            self._discarded_bytes = 0.0
         return target
 
     def _find_target(
@@ -120,12 +124,17 @@ class TargetSelector:
             self._paths.failed_keys.add(target.key)
             self.stalled_sources = set(self._adverts.list_sources(target))
 
-    def _is_superseded(self, target: Target, wait_seconds: float) -> bool:
+    def _count_imported_bytes(self, target: Target) -> float:
+        in_flight_bytes = IN_FLIGHT_CHUNK_COUNT * target.manifest.chunk_size
+        missing_bytes = max(0, self._paths.measure_cost(target).imported_bytes - in_flight_bytes)
+        return target.manifest.encoded_size - missing_bytes
+
+    def _is_superseded(self, target: Target) -> bool:
         """Return whether the site lacks a committed round for less time if it abandons target for the latest one.
 
         To finish, the later rounds wait for the rest of target and for their own bytes. To restart, the round of
         target waits for the bytes so far and for the latest model. Every peer of the site sees the same bytes.
-        The whole of wait_seconds counts too, since the commits of changes can cause one restart after another.
+        The bytes of earlier restarts count too, since the commits of changes can cause one restart after another.
         """
         context, record = self._context, self._context.ledger.record
         if target.round >= record.round or not (targets := self._list_record_targets(record)):
@@ -136,12 +145,10 @@ class TargetSelector:
         restart_bytes = (path.cost if path else self._paths.measure_cost(targets[0])).imported_bytes
         if restart_bytes > context.settings.round_period * context.member.downlink_bytes_per_second:
             return False  # The next commit would supersede that download too.
-        in_flight_bytes = IN_FLIGHT_CHUNK_COUNT * target.manifest.chunk_size
-        missing_bytes = max(0, self._paths.measure_cost(target).imported_bytes - in_flight_bytes)
-        imported_bytes = target.manifest.encoded_size - missing_bytes
-        spent_bytes = max(imported_bytes, wait_seconds * context.member.downlink_bytes_per_second)
+        imported_bytes = self._count_imported_bytes(target)
+        missing_bytes = target.manifest.encoded_size - imported_bytes
         later_bytes = self._paths.count_later_bytes(target.round, record)
-        return spent_bytes + restart_bytes < missing_bytes + later_bytes
+        return self._discarded_bytes + imported_bytes + restart_bytes < missing_bytes + later_bytes
 
     def _has_cheaper_path(self, target: Target, record: EncodedRecord) -> bool:
         """Return whether a neighbour offers deltas that are smaller than the rest of the whole model target."""
