@@ -314,6 +314,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [The wait for a recovery's copies withheld too much](recovery-withheld-too-much.md)
 - [Two recoveries at once left the fleet frozen](rival-recoveries-left-a-freeze.md)
 - [Two recoveries were ordered by their round numbers](rival-recoveries.md)
+- [A returning majority never met the successors of a recovery's survivors](successors-never-met-the-lost-majority.md)
 
 ## Founding, restores and moves
 

@@ -4,7 +4,7 @@ These come from reading, unless a run is named. None is confirmed as a bug, and 
 
 | area | lead |
 | --- | --- |
-| Recovery | A returning majority may never meet survivors behind an undeclared NAT, or survivors that were all replaced at new addresses. A stale copy at a former address may capture the dials of a site behind NAT |
+| Recovery | A returning majority may never meet survivors behind an undeclared NAT. A stale copy at a former address may capture the dials of a site behind NAT |
 | Recovery | `--abandon-newer-history` undoes a removal that its survivors missed, [as it now says](recovery-undid-a-removal.md). A store that rejoined under an earlier release can keep [a round without voters](kept-proposal-without-voters.md) |
 | Symbols | A fleet that grows from 10 to 11 has no margin until the symbols arrive, which took 4 to 8 s in a run. A peer that skips a round may write no surplus. A round that is lost for good may keep later surpluses for ever. A full disk cannot truncate one |
 | Changes | `members remove` through the leaving peer may record too low a roster version if a pin overtakes it. A member that is one version behind answers the memory check as unlimited. A refused prune may revive on full disks |

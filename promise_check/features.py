@@ -246,9 +246,13 @@ def _has_transient_state(history: History, scrape: dict) -> bool:
 
 def check_metrics(history: History) -> Iterator[str]:
     for event in history.events["scrape"]:
-        if event["expected"].items() <= event["metrics"].items() or _has_transient_state(history, event):
+        if event["expected"].items() <= event["metrics"].items():
             continue
-        for name, expected in event["expected"].items():
+        expected_values = event["expected"]
+        if _has_transient_state(history, event):  # The round may then be absent, but not another.
+            names = {"round", "model_fingerprint"} & event["metrics"].keys() & expected_values.keys()
+            expected_values = {name: expected_values[name] for name in names}
+        for name, expected in expected_values.items():
             if (actual := event["metrics"].get(name)) != expected:
                 time = history.format_time(event["time"])
                 yield f"hubfleet_{name} of {event['peer']} is {actual} at {time}, but its status has {expected}"

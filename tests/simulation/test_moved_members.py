@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from hubfleet.transport.messenger import Messenger
-from tests.simulation.test_membership import commit_change, submit_change
+from tests.simulation.test_membership import commit_change, retire_hosts, run_rounds, submit_change
 from tests.simulation.test_outbound_only_sites import run_fleet
 from tests.simulation.test_recovery import recover_fleet, wait_until_suspended
 from tests.simulation.test_removal_checks import get_refusal
@@ -69,6 +69,29 @@ def test_survivors_that_have_moved_dial_the_lost_majority():
         recover_fleet(simulation, survivors[0])
         simulation.run_for(60.0)
         move_hosts(simulation, survivors)
+        allow_several_histories(simulation)
+
+        for host in lost:
+            host.start()
+
+        wait_until_suspended(simulation, lost, timeout=60)
+
+
+def test_successors_of_the_survivors_dial_the_lost_majority():
+    with run_fleet((4, 3), (), spare_site_indexes=(1, 1, 1)) as simulation:
+        lost, survivors = simulation.hosts[:4], simulation.hosts[4:]
+        simulation.monitor.checkers.clear()
+        for host in lost:
+            host.lose_power()
+        simulation.run_for(60.0)
+        recover_fleet(simulation, survivors[0])
+        simulation.run_for(60.0)
+        for survivor in survivors:
+            commit_change(simulation, survivor, added_count=1)
+            run_rounds(simulation, 3)
+            commit_change(simulation, simulation.hosts[-1], removed=[survivor])
+            retire_hosts([survivor])
+            run_rounds(simulation, 2)
         allow_several_histories(simulation)
 
         for host in lost:

@@ -36,8 +36,9 @@ class LostPeerDialler:
                 await asyncio.sleep(DIAL_HEARTBEATS * context.heartbeat_interval)
 
     def _list_lost_members(self) -> list[Member]:
-        """Return the dialable peers that a recovery removed, if they can dial no live survivor and this is one.
+        """Return the dialable peers that a recovery removed, if they can dial no live survivor.
 
+        The survivors dial them, or every member once no survivor is live.
         The links dial an address that a member has taken over.
         """
         context, roster, live_peers = (
@@ -49,9 +50,10 @@ class LostPeerDialler:
         for recovery in context.ledger.recoveries.values():
             id_count = roster.get_parameters(recovery.round).id_count
             survivors = [peer_id for peer_id in roster.by_id if peer_id < id_count]
-            live_survivors = (peer_id for peer_id in survivors if has_bit(live_peers, peer_id))
+            live_survivors = [peer_id for peer_id in survivors if has_bit(live_peers, peer_id)]
             dialable_ids = {peer_id for peer_id in live_survivors if not roster.is_outbound_only(peer_id)}
-            if context.peer_id in survivors and dialable_ids <= self._find_moved_ids(recovery.round):
+            should_dial = context.peer_id in survivors or not live_survivors
+            if should_dial and dialable_ids <= self._find_moved_ids(recovery.round):
                 addresses = {item.address for item in roster.members if context.is_dialable(item.id)}
                 sites = self._find_outbound_only_sites(recovery.round)
                 lost = (item.member for item in roster.former_members if item.last_round == recovery.round)
