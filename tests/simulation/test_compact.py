@@ -97,10 +97,11 @@ def plant_rounding(monkeypatch, get_dither):
     """The planted rounding reports its true squared error, so only its bias can show it."""
 
     def round_values(values, step, rng, codes):
-        codes = codes[: len(values)]
-        codes[:] = np.floor(values / step + get_dither(rng, len(values)))
-        return float(np.square(codes * values.dtype.type(step) - values).sum())
+        codes[:] = np.floor(values / step.size + get_dither(rng, len(values)))
+        squared_error = float(np.square(codes * values.dtype.type(step.size) - values).sum())
+        return quantization.RoundedValues(codes, squared_error, b"")
 
+    monkeypatch.setattr(quantization, "MIN_SUBTRACTIVE_STEP_RATIO", np.inf)
     monkeypatch.setattr(quantization, "round_values", round_values)
 
 
@@ -116,14 +117,22 @@ def plant_constant_seed(monkeypatch):
     plant_rounding(monkeypatch, lambda rng, count: np.random.default_rng(0).random(count))
 
 
-def plant_understated_bound(monkeypatch):
+def plant_error_factor(monkeypatch, factor):
     round_values = quantization.round_values
-    monkeypatch.setattr(quantization, "round_values", lambda *arguments: 0.7 * round_values(*arguments))
+
+    def understate_error(*arguments):
+        rounded = round_values(*arguments)
+        return rounded._replace(squared_error=factor * rounded.squared_error)
+
+    monkeypatch.setattr(quantization, "round_values", understate_error)
+
+
+def plant_understated_bound(monkeypatch):
+    plant_error_factor(monkeypatch, 0.7)
 
 
 def plant_unreported_rounding(monkeypatch):
-    round_values = quantization.round_values
-    monkeypatch.setattr(quantization, "round_values", lambda *arguments: 0 * round_values(*arguments))
+    plant_error_factor(monkeypatch, 0)
 
 
 def plant_update_factor(monkeypatch, factor, part, min_sample_count=1):

@@ -5,7 +5,8 @@ A piece is the part of one tensor in one chunk. It is all-zero, raw or rounded. 
 - No bytes: every piece is all-zero.
 - The size of the chunk's values: they are those values. An encoding is never larger.
 - Any other: _HEADER, a frame with one little-endian uint16 per piece, the codes of the rounded pieces, and the
-  values of the raw ones. That uint16 is _ZERO, _RAW, or the upper half of the float32 step.
+  values of the raw ones. That uint16 is _ZERO, _RAW, or the upper half of the float32 step. A negative step marks
+  a subtractive piece. If there is one, the codes start with _SIDE_HEADER and a frame with the side data of each.
 
 Decoding depends only on the tensors' boundaries and on chunk_size. It is exact, so every peer gets the same bytes.
 """
@@ -18,8 +19,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hubfleet.codec import entropy, quantization
-from hubfleet.codec.quantization import Rounding
+from hubfleet.codec import dither, entropy, quantization
+from hubfleet.codec.quantization import Rounding, Step
 from hubfleet.model.arithmetic import allocate_buffer
 from hubfleet.model.header import Array
 from hubfleet.model.layout import Layout
@@ -29,7 +30,10 @@ MAX_EXACT_VALUE_COUNT = 4096
 """A tensor of up to this many values is never rounded."""
 _HEADER = struct.Struct("<II")
 """The sizes of the pieces' frame and of the codes."""
+_SIDE_HEADER = struct.Struct("<I")
+"""The size of the side data's frame."""
 _ZERO, _RAW = 0, 0xFFFF
+_SUBTRACTIVE_BIT = 0x8000
 
 
 class CorruptChunkError(ValueError):
@@ -124,12 +128,12 @@ class ChunkCodec:
         is_cleared = is_kept & self._are_copies[tensors] & clears_tied_copies
         table = np.where(is_kept & ~is_cleared, _RAW, _ZERO).astype("<u2")
         source, variances = memoryview(values), np.zeros(len(self.rounded_tensor_names))
-        steps: dict[int, float] = {}
+        steps: dict[int, Step] = {}
         if rounding:
             for piece in np.flatnonzero((table == _RAW) & (self._rounded_indices[tensors] >= 0)).tolist():
                 inputs = self._get_values(index, source, *bounds[piece : piece + 2])
                 if step := quantization.choose_step(inputs, rounding.step_ratio):
-                    steps[piece], table[piece] = step, np.float32(step).view(np.uint32) >> 16
+                    steps[piece], table[piece] = step, _encode_step(step)
         offset = index * self.chunk_size
         if (is_raw := (table == _RAW).all()) or not table.any():
             data = values if is_raw else b""
@@ -140,13 +144,18 @@ class ChunkCodec:
         if rounding and steps:
             rng = np.random.Generator(np.random.SFC64([int.from_bytes(compute_digest(rounding.seed)), index]))
             codes, code_count = np.empty(len(values) // 4, np.int16), 0
+            side_data = []
             for piece, step in steps.items():
                 inputs = self._get_values(index, source, *bounds[piece : piece + 2])
                 piece_codes, code_count = codes[code_count:][: len(inputs)], code_count + len(inputs)
-                variance = quantization.round_values(inputs, step, rng, piece_codes)
-                variances[self._rounded_indices[tensors][piece]] = variance
-                codes_by_start[bounds[piece]] = step, piece_codes
+                rounded = quantization.round_values(inputs, step, rng, piece_codes)
+                variances[self._rounded_indices[tensors][piece]] = rounded.squared_error
+                codes_by_start[bounds[piece]] = step.size, rounded.codes
+                side_data.append(rounded.side_data)
             encoded_codes = entropy.encode_codes(codes[:code_count])
+            if any(side_data):
+                side_frame = entropy.compress_frame(b"".join(side_data))
+                encoded_codes = b"".join([_SIDE_HEADER.pack(len(side_frame)), side_frame, encoded_codes])
         for kind, start, stop in _iterate_runs(table.tolist(), bounds):
             extent, raw_values = (
                 range(offset + start, offset + stop),
@@ -205,19 +214,45 @@ class ChunkCodec:
             0 if kind in (_ZERO, _RAW) else (stop - start) // self.layout.get_value_size(start)
             for kind, start, stop in runs
         ]
+        side_sizes = [
+            dither.measure_side_data(count) if kind & _SUBTRACTIVE_BIT else 0
+            for (kind, _, _), count in zip(runs, counts, strict=True)
+        ]
+        side_data, encoded_codes = _split_side_data(data[frame_end : frame_end + code_size], sum(side_sizes))
         if any(counts):
-            codes = entropy.decode_codes(data[frame_end : frame_end + code_size], sum(counts))
-        for (kind, start, stop), count in zip(runs, counts, strict=True):
+            codes = entropy.decode_codes(encoded_codes, sum(counts))
+        for (kind, start, stop), count, side_size in zip(runs, counts, side_sizes, strict=True):
             if count:
-                (step,) = struct.unpack("<f", (kind << 16).to_bytes(4, "little"))
-                if not quantization.MIN_STEP <= step <= quantization.MAX_STEP:
-                    raise ValueError(f"the step {step:g} is out of range")
-                yield Piece(range(start, stop), b"", step, codes[:count])
-                codes = codes[count:]
+                piece_codes, codes = codes[:count], codes[count:]
+                if side_size:
+                    piece_codes = dither.subtract_dither(piece_codes, side_data[:side_size])
+                    side_data = side_data[side_size:]
+                yield Piece(range(start, stop), b"", _decode_step_size(kind), piece_codes)
             else:
                 size = stop - start if kind == _RAW else 0
                 yield Piece(range(start, stop), raw_values[:size])
                 raw_values = raw_values[size:]
+
+
+def _encode_step(step: Step) -> int:
+    return int.from_bytes(struct.pack("<f", step.size)[2:], "little") | _SUBTRACTIVE_BIT * step.is_subtractive
+
+
+def _decode_step_size(kind: int) -> float:
+    size: float = struct.unpack("<f", ((kind & ~_SUBTRACTIVE_BIT) << 16).to_bytes(4, "little"))[0]
+    if not quantization.MIN_STEP <= size <= quantization.MAX_STEP:
+        raise ValueError(f"the step {size:g} is out of range")
+    return size
+
+
+def _split_side_data(data: memoryview, size: int) -> tuple[memoryview, memoryview]:
+    """Return the size bytes of side data at the start of data, and the rest of data. Raises ValueError."""
+    if not size:
+        return data[:0], data
+    if len(data) < _SIDE_HEADER.size:
+        raise ValueError(f"the side data has only {len(data)} bytes")
+    frame_end = _SIDE_HEADER.size + _SIDE_HEADER.unpack_from(data)[0]
+    return memoryview(entropy.decompress_frame(data[_SIDE_HEADER.size : frame_end], size)), data[frame_end:]
 
 
 def _iterate_runs(table: list[int], bounds: list[int]) -> Iterator[tuple[int, int, int]]:

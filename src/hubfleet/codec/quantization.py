@@ -2,15 +2,15 @@
 
 A step ratio is a step divided by the RMS of the values that it rounds. The expected squared error of a value is
 at most a quarter of the squared step, and usually a sixth. Values with a larger one get a finer step.
-See journal/chunk-format.md.
+A subtractive rounding has that sixth for any values, with fewer bits. See journal/chunk-format.md and codec/dither.py.
 """
 
-import functools
 import math
 from typing import NamedTuple
 
 import numpy as np
 
+from hubfleet.codec import dither
 from hubfleet.model import arithmetic
 from hubfleet.model.header import Array
 
@@ -32,8 +32,15 @@ MIN_AVERAGED_VALUE_COUNT = 1024
 MIN_STEP, MAX_STEP = 2.0**-50, 2.0**50
 """Between these, the square of a step is a normal float32."""
 MAX_CODE = 2**14
+MIN_SUBTRACTIVE_STEP_RATIO = 0.1
+"""Below it, the codes would be too large for an exact checksum."""
+_LOCAL_STEP_RATIOS = (UPDATE_STEP_RATIO, RELAY_STEP_RATIO)
+"""Never subtractive. Inside a site, codes that fit 8 bits save a relay more than fewer bytes would."""
+MIN_SUBTRACTIVE_VARIANCE_RATIO = 0.15
+"""Values with a smaller error are sparse or mostly tiny, and a subtractive rounding would add to it."""
+_SUBTRACTIVE_STEP_FACTOR = math.sqrt(2 / (dither.LEVEL_COUNT**2 + 1))
+"""The variance of a subtractive rounding is (LEVEL_COUNT^2 + 1) / 12 squared steps. With this factor it stays 1/6."""
 _STEP_MASK = np.uint32(0xFFFF0000)
-_DITHER_PERIOD = 2**16
 _MAX_RESIDUAL_STEPS = 1 + 2.0**-7
 """Above 1, since a float32 code of up to MAX_CODE is itself rounded."""
 
@@ -46,6 +53,19 @@ class Rounding(NamedTuple):
     step_ratio: float
     seed: bytes
     """Must differ between the roundings that a sum combines, or their errors are correlated."""
+
+
+class Step(NamedTuple):
+    size: float
+    """It has 8 significant bits, so its product with a code is exact in float32 on every processor."""
+    is_subtractive: bool = False
+
+
+class RoundedValues(NamedTuple):
+    codes: Array
+    """The rounded values, in steps."""
+    squared_error: float
+    side_data: bytes
 
 
 def compute_step(values: Array, step_ratio: float) -> float:
@@ -62,16 +82,22 @@ def _estimate_variance_ratio(values: Array, step: float) -> float:
     return float(fractions.dot(1 - fractions)) / len(fractions)
 
 
-def choose_step(values: Array, step_ratio: float) -> float | None:
-    """Return a step, or None if values are too small or too large to round.
-
-    It has 8 significant bits, so its product with a code is exact in float32 on every processor.
-    """
+def choose_step(values: Array, step_ratio: float) -> Step | None:
+    """Return None if values are too small or too large to round."""
     if not MIN_STEP <= (step := compute_step(values, step_ratio)) <= MAX_STEP:
         return None
-    if _estimate_variance_ratio(values, step) > MAX_VARIANCE_RATIO:
+    variance_ratio, subtractive_step = _estimate_variance_ratio(values, step), step * _SUBTRACTIVE_STEP_FACTOR
+    if (
+        step_ratio >= MIN_SUBTRACTIVE_STEP_RATIO
+        and step_ratio not in _LOCAL_STEP_RATIOS
+        and variance_ratio >= MIN_SUBTRACTIVE_VARIANCE_RATIO
+        and subtractive_step >= MIN_STEP
+        and math.sqrt(len(values)) <= MAX_CODE * step_ratio * _SUBTRACTIVE_STEP_FACTOR
+    ):
+        return Step(_truncate_step(subtractive_step), is_subtractive=True)
+    if variance_ratio > MAX_VARIANCE_RATIO:
         step = max(MIN_STEP, step * math.sqrt(4 * MAX_VARIANCE_RATIO))  # No values exceed the limit with it.
-    return _truncate_step(step)
+    return Step(_truncate_step(step))
 
 
 def _truncate_step(step: float) -> float:
@@ -83,34 +109,34 @@ def scale_codes(codes: Array, step: float, output: Array) -> None:
     output *= step
 
 
-@functools.cache
-def _generate_dither_table() -> Array:
-    """Return a permutation of all int16 values, and then its first block again."""
-    permutation = np.random.default_rng(0).permutation(_DITHER_PERIOD).astype(np.int16)
-    return np.resize(permutation, _DITHER_PERIOD + arithmetic.BLOCK_LENGTH)
+def round_values(values: Array, step: Step, rng: np.random.Generator, stored_codes: Array) -> RoundedValues:
+    """Fill the int16 stored_codes. A zero stays zero. Raises RoundingError.
 
-
-def round_values(values: Array, step: float, rng: np.random.Generator, codes: Array) -> float:
-    """Fill the int16 codes, and return the sum of the squared errors. A zero stays zero. Raises RoundingError.
-
-    The upper 16 bits of a value's dither are the sum of two random windows of a table, and the lower bits are drawn
-    once per block. So each dither is uniform, and independent of those of any other rounding.
+    The upper 16 bits of a value's dither come from a random window of a table, and the lower bits are drawn once per
+    block. So each dither is uniform, and independent of those of any other rounding.
     """
-    squared_error, table = 0.0, _generate_dither_table()
-    for block in arithmetic.iterate_blocks(len(values)):
-        inputs, (first, second, lower_bits) = values[block], rng.random(3).tolist()
-        windows = [table[int(item * _DITHER_PERIOD) :][: len(inputs)] for item in (first, second)]
-        dither = (windows[0] + windows[1]).astype(values.dtype)
-        dither += lower_bits
-        dither *= 1 / _DITHER_PERIOD
-        scratch = inputs * (1 / step)
-        scratch += dither
-        codes[block] = np.rint(scratch, out=scratch)
-        scale_codes(codes[block], step, scratch)
-        scratch -= inputs
+    table, count = dither.generate_table(), len(values)
+    lower_bits, starts = np.modf(rng.random(dither.count_windows(count)) * dither.PERIOD)
+    starts, buffer = starts.astype(np.uint16), np.empty(min(count, dither.WINDOW_LENGTH), values.dtype)
+    level_count = dither.LEVEL_COUNT if step.is_subtractive else 1
+    windows = list(dither.iterate_windows(count, starts))
+    for (block, window), fraction in zip(windows, lower_bits.tolist(), strict=True):
+        scratch, block_codes = buffer[: block.stop - block.start], stored_codes[block]
+        np.multiply(values[block], 1 / (level_count * step.size), out=scratch)
+        scratch += table.fractions[window]
+        scratch += fraction / dither.PERIOD
+        block_codes[:] = np.rint(scratch, out=scratch)
+        if step.is_subtractive:
+            block_codes *= table.signs[window]
+    side_data = dither.encode_side_data(starts, values == 0) if step.is_subtractive else b""
+    codes = dither.subtract_dither(stored_codes, side_data) if side_data else stored_codes
+    squared_error, max_residual = 0.0, (level_count + 1) / 2 * _MAX_RESIDUAL_STEPS * step.size
+    for block, _ in reversed(windows):  # The last blocks are still in the cache.
+        scale_codes(codes[block], step.size, scratch := buffer[: block.stop - block.start])
+        scratch -= values[block]
         residuals = np.abs(scratch, out=scratch)
-        if not (residual := float(residuals[residuals.argmax()])) <= _MAX_RESIDUAL_STEPS * step:
-            raise RoundingError(f"a rounding to the step {step:g} has the residual {residual:g}")
+        if not (residual := float(residuals[residuals.argmax()])) <= max_residual:
+            raise RoundingError(f"a rounding to the step {step.size:g} has the residual {residual:g}")
         # The expectation can be far from this sum if few values have an error, as in a sparse or a rounded input.
         squared_error += float(residuals.dot(residuals))
-    return squared_error
+    return RoundedValues(codes, squared_error, side_data)

@@ -9,7 +9,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hubfleet.codec import entropy, quantization
+from hubfleet.codec import dither, entropy, quantization
 from hubfleet.codec.chunks import MAX_EXACT_VALUE_COUNT, ChunkCodec, CorruptChunkError
 from hubfleet.codec.quantization import Rounding, RoundingError
 from hubfleet.model.files import encode_weights
@@ -105,7 +105,7 @@ def test_every_tensor_is_exact_or_within_its_stated_error(tensors, chunk_size, s
 
 
 @pytest.mark.parametrize("kind", ["normal", "heavy tails", "sparse rows", "constant"])
-@pytest.mark.parametrize("step_ratio", [0.25, 2])
+@pytest.mark.parametrize("step_ratio", [0.25, 1, 2])
 def test_rounding_is_unbiased_and_has_the_stated_variance(kind, step_ratio):
     codec, count = create_codec({"a": np.zeros(LENGTH, np.float32)}), 200
     values = GENERATORS[kind](np.random.default_rng(1), LENGTH).astype(np.float32)
@@ -140,14 +140,50 @@ def test_small_steady_step_beside_a_large_one_adds_up_over_1000_rounds():
     assert total[1::2].mean() == pytest.approx(1000, rel=1e-3)
 
 
+def measure_entropy(codes):
+    shares = np.unique(codes, return_counts=True)[1] / len(codes)
+    return -(shares * np.log2(shares)).sum()
+
+
 @pytest.mark.parametrize("step_ratio", [0.25, 0.35, 0.5, 0.7, 1, 1.4, 2])
 def test_size_is_within_8_percent_of_the_entropy(step_ratio):
     values = np.random.default_rng(2).standard_t(5.5, 2**17).astype(np.float32)
-    decoded, size, _ = transfer_vector(
+    _, size, _ = transfer_vector(create_codec({"a": values}), values.tobytes(), Rounding(step_ratio, b""))
+    codes = np.empty(len(values), np.int16)
+    quantization.round_values(
+        values, quantization.choose_step(values, step_ratio), np.random.default_rng(0), codes
+    )
+    assert 8 * size / len(values) < 1.08 * measure_entropy(codes)
+
+
+@pytest.mark.parametrize("zero_share", [0, 1e-4, 1e-2])
+@pytest.mark.parametrize(("step_ratio", "max_bit_count"), [(1, 1.78), (0.5, 2.68), (0.22, 3.88)])
+def test_subtractive_rounding_has_the_same_error_with_fewer_bits(step_ratio, max_bit_count, zero_share):
+    """Without the subtraction, these need 2.18, 3.08 and 4.24 bits."""
+    rng = np.random.default_rng(6)
+    values = (rng.standard_t(5.5, 2**17) * (rng.random(2**17) >= zero_share)).astype(np.float32)
+    decoded, size, variances = transfer_vector(
         create_codec({"a": values}), values.tobytes(), Rounding(step_ratio, b"")
     )
-    shares = np.unique(decoded["a"], return_counts=True)[1] / len(values)
-    assert 8 * size / len(values) < 1.08 * -(shares * np.log2(shares)).sum()
+    assert 8 * size / len(values) < max_bit_count + 15 * zero_share
+    assert variances["a"] == pytest.approx(step_ratio**2 / 6 * values.dot(values), rel=0.03)
+    assert not decoded["a"][values == 0].any()
+
+
+def test_subtractive_rounding_is_unbiased_over_all_windows():
+    table = dither.generate_table()
+    fractions, levels = table.fractions[: dither.PERIOD], table.levels[: dither.PERIOD]
+    assert np.array_equal(np.sort(fractions), np.arange(dither.PERIOD) / dither.PERIOD - 0.5)
+    assert levels.sum() == 0
+    assert np.abs(dither.LEVEL_COUNT * fractions - levels).max() <= 0.5001
+
+
+@pytest.mark.parametrize("peak", [17, 18, 2000])
+def test_subtraction_does_not_overflow_at_the_limit_of_8_bits(peak):
+    table, codes = dither.generate_table(), np.resize(np.array([peak, -peak, 0], np.int16), 999)
+    side_data = dither.encode_side_data(np.array([5]), np.zeros(len(codes), bool))
+    expected = dither.LEVEL_COUNT * codes.astype(int) * table.signs[5:1004] - table.levels[5:1004]
+    assert np.array_equal(dither.subtract_dither(codes, side_data), expected)
 
 
 @pytest.mark.parametrize("rounding", [None, Rounding(0.5, b"")])
@@ -242,3 +278,11 @@ def test_stored_chunk_decodes_to_the_same_bytes_in_every_release(bit_count):
     )
     data = (FIXTURE_DIRECTORY / "chunks" / f"{bit_count}-bits.chunk").read_bytes()
     assert compute_digest(codec.decode(0, data)).hex() == STORED_DIGESTS[bit_count]
+
+
+def test_stored_subtractive_chunk_decodes_to_the_same_bytes_in_every_release():
+    """It has a subtractive piece of three windows with zeros, a raw piece, and a plain rounded one."""
+    lengths = {"a": 70_000, "b": 3, "c": 4200}
+    codec = create_codec({name: np.zeros(length, np.float32) for name, length in lengths.items()})
+    data = (FIXTURE_DIRECTORY / "chunks" / "subtractive.chunk").read_bytes()
+    assert compute_digest(codec.decode(0, data)).hex() == "2cb32a0f74725795e71fefe99ab30e3b"
