@@ -160,6 +160,12 @@ class ChecksumCalculator:
                     cells[cell] += values.sum(), np.abs(values, out=values).sum()
         return cells
 
+    def locate_cells(self, chunks: range) -> slice:
+        """Return the bytes of Checksum.data that belong to chunks."""
+        offsets = [chunks.start * self.chunk_size, chunks.stop * self.chunk_size]
+        first, stop = self._range_offsets.searchsorted(offsets).tolist()
+        return slice(16 * first, 16 * stop)
+
     def compute_checksum(self, vector: Buffer) -> Checksum:
         return Checksum.from_cells(self.measure_range(0, vector))
 

@@ -31,7 +31,7 @@ class DitherTable(NamedTuple):
     levels: Array
     """The fractions in units of 1 / LEVEL_COUNT, rounded so that their mean is exactly 0, as int8."""
     signs: Array
-    """Of the levels, with 1 for 0. Codes are stored times their sign, which skews all alike and saves 4% of the bits."""
+    """Of the levels, with 1 for 0. Codes are stored times their sign, which skews all alike and saves bits."""
 
 
 @functools.cache
@@ -71,7 +71,7 @@ def subtract_dither(stored_codes: Array, side_data: Buffer) -> Array:
     table, count = generate_table(), len(stored_codes)
     starts = np.frombuffer(side_data, "<u2", count_windows(count))
     fits_int8 = stored_codes.min() >= -_MAX_INT8_CODE and stored_codes.max() <= _MAX_INT8_CODE
-    codes = stored_codes.astype(np.int8 if fits_int8 else np.int16)
+    codes: Array = stored_codes.astype(np.int8 if fits_int8 else np.int16)
     codes *= LEVEL_COUNT
     for block, window in iterate_windows(count, starts):
         part = codes[block]
