@@ -516,6 +516,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 
 - [8-bit batches](eight-bit-batches.md)
 - [A fifth fewer bytes at the same error](subtractive-dither.md)
+- [A model of many tensors exceeded the documented memory](many-tensors-exceeded-the-memory.md)
 - [Release 0.5.0 on separate machines](streaming-on-4000-peers.md)
 - [Storing a round as a delta beside a checkpoint](checkpoints.md)
 - [The chunk format](chunk-format.md)

@@ -5,7 +5,7 @@ from contextlib import closing
 import numpy as np
 import pytest
 
-from hubfleet.ledger.roster import Settings
+from hubfleet.ledger.roster import Precision, Settings
 from hubfleet.model.files import encode_weights
 from hubfleet.runtime.memory_limit import PEER_BUFFER_COUNT
 from testbed.fleet import Fleet
@@ -16,13 +16,16 @@ DOCUMENTED_BASE_BYTES = 135e6
 TIMEOUT_SECONDS = 600
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the documented memory omits the objects of each tensor")
-def test_peer_with_100000_tensors_stays_within_the_documented_memory(tmp_path):
-    weights = {f"layer{index}.weight": np.zeros(16, np.float32) for index in range(100_000)}
+@pytest.mark.parametrize(
+    ("tensor_count", "precision"), [(100_000, Precision.EXACT), (150_000, Precision.COMPACT)]
+)
+def test_peer_with_many_tensors_stays_within_the_documented_memory(tmp_path, tensor_count, precision):
+    weights = {f"layer{index}.weight": np.zeros(16, np.float32) for index in range(tensor_count)}
     model, sites = encode_weights(weights), build_sites(FleetTable(3, 1))
+    settings = Settings(round_period=0.0, precision=precision)
     with (
         closing(LoopbackNetwork(sites)) as network,
-        closing(Fleet(tmp_path, sites, network, model, Settings(round_period=0.0))) as fleet,
+        closing(Fleet(tmp_path, sites, network, model, settings)) as fleet,
     ):
         fleet.start_all()
         delta = {name: tensor + 1 for name, tensor in weights.items()}

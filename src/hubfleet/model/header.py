@@ -3,6 +3,7 @@
 import json
 import math
 from dataclasses import dataclass
+from operator import attrgetter
 from typing import Annotated, Any, TypeAlias
 
 import msgspec
@@ -85,6 +86,7 @@ class Header:
 
 
 _Size: TypeAlias = Annotated[int, msgspec.Meta(ge=0, le=2**48)]
+_Shape: TypeAlias = tuple[int, ...]
 
 
 class _Entry(msgspec.Struct):
@@ -97,6 +99,7 @@ _table_decoder = msgspec.json.Decoder(dict[str, msgspec.Raw])
 _entry_decoder = msgspec.json.Decoder(_Entry)
 _metadata_decoder = msgspec.json.Decoder(dict[str, str] | None)
 _DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
+_TWO_LEVELS: list[object] = [[]]
 
 
 def extract_header(model: Buffer) -> bytes:
@@ -104,8 +107,8 @@ def extract_header(model: Buffer) -> bytes:
     return bytes(model[: PREFIX_SIZE + int.from_bytes(model[:PREFIX_SIZE], "little")])
 
 
-def parse_header(data: Buffer) -> Header:
-    """Parse the header that data starts with. Raises FormatError."""
+def _get_header_size(data: Buffer) -> int:
+    """Return the size of the length prefix and the JSON header. Raises FormatError."""
     if len(data) < PREFIX_SIZE:
         raise FormatError(f"{len(data)} bytes are fewer than the {PREFIX_SIZE}-byte length prefix")
     json_size = int.from_bytes(data[:PREFIX_SIZE], "little")
@@ -114,14 +117,23 @@ def parse_header(data: Buffer) -> Header:
     header_size = PREFIX_SIZE + json_size
     if header_size > len(data):
         raise FormatError(f"the header is truncated: got {len(data)} of {header_size} bytes")
+    return header_size
+
+
+def parse_header(data: Buffer) -> Header:
+    """Parse the header that data starts with. Raises FormatError."""
+    header_size = _get_header_size(data)
     try:
         table = _table_decoder.decode(memoryview(data)[PREFIX_SIZE:header_size])
         metadata = _metadata_decoder.decode(table.pop(METADATA_KEY, b"null"))
     except _DECODE_ERRORS as error:
         raise FormatError(f"the JSON header is invalid: {error}") from None
 
-    tensors = [_parse_tensor(name, entry, header_size) for name, entry in table.items()]
-    tensors.sort(key=lambda tensor: (tensor.file_offset, tensor.element_count))
+    # A header can have 200,000 tensors, so each entry is freed once it is parsed, and the sorts build no keys.
+    shapes: dict[_Shape, _Shape] = {}
+    tensors = [_parse_tensor(name, table.pop(name), header_size, shapes) for name in list(table)]
+    tensors.sort(key=attrgetter("element_count"))
+    tensors.sort(key=attrgetter("file_offset"))
     file_size = header_size
     for tensor in tensors:
         if tensor.file_offset != file_size:
@@ -146,30 +158,40 @@ def parse_submitted_file(data: Buffer) -> Header:
 
     A stored model is exempt, since an earlier release may have accepted its header.
     """
+    problem = _describe_invalid_json(data)  # Before the tensors exist, so that they reuse its memory.
     header = parse_file(data)
-    try:
-        text = extract_header(data)[PREFIX_SIZE:].decode()
-        level = [
-            json.loads(
-                text, object_pairs_hook=_list_values, parse_int=_check_number, parse_float=_check_number
-            )
-        ]
-    except (ValueError, RecursionError) as error:
-        raise FormatError(f"the JSON header is invalid: {error}") from None
-    for _ in range(MAX_JSON_DEPTH):
-        level = [item for items in level for item in items if isinstance(item, list)]
-    if level:
-        raise FormatError(f"the JSON header is invalid: it has over {MAX_JSON_DEPTH} levels")
+    if problem:
+        raise FormatError(f"the JSON header is invalid: {problem}")
     return header
 
 
-def _list_values(pairs: list[tuple[str, object]]) -> list[object]:
+def _describe_invalid_json(data: Buffer) -> str | None:
+    header = memoryview(data)[PREFIX_SIZE : _get_header_size(data)]
+    try:
+        value = json.loads(
+            str(header, "utf-8"),
+            object_pairs_hook=_list_containers,
+            parse_int=_check_number,
+            parse_float=_check_number,
+        )
+    except (ValueError, RecursionError) as error:
+        return str(error)
+    level = [[value]]
+    for _ in range(MAX_JSON_DEPTH + 1):
+        level = [item for items in level for item in items if isinstance(item, list)]
+    return f"it has over {MAX_JSON_DEPTH} levels" if level else None
+
+
+def _list_containers(pairs: list[tuple[str, object]]) -> list[object]:
+    """Return a list of the same depth as the object. The entries of all tensors share one."""
     values = {}
     for key, value in pairs:
         if key in values:
             raise ValueError(f"the key {key!r} occurs twice")
         values[key] = value
-    return list(values.values())
+    containers = [value for value in values.values() if isinstance(value, list)]
+    is_nested = any(isinstance(item, list) for value in containers for item in value)
+    return _TWO_LEVELS if containers and not is_nested else [*containers]
 
 
 def _check_number(text: str) -> None:
@@ -177,7 +199,10 @@ def _check_number(text: str) -> None:
         raise ValueError(f"the number {text[:32]} is out of range")
 
 
-def _parse_tensor(name: str, raw_entry: msgspec.Raw, header_size: int) -> Tensor:
+def _parse_tensor(
+    name: str, raw_entry: msgspec.Raw, header_size: int, shapes: dict[_Shape, _Shape]
+) -> Tensor:
+    """Tensors of equal shapes share the tuple in shapes."""
     try:
         entry = _entry_decoder.decode(raw_entry)
     except _DECODE_ERRORS as error:
@@ -197,4 +222,6 @@ def _parse_tensor(name: str, raw_entry: msgspec.Raw, header_size: int) -> Tensor
             f"tensor {name!r} has {end - start} bytes, expected {element_count * dtype.itemsize} "
             f"for shape {entry.shape} and dtype {entry.dtype}"
         )
-    return Tensor(name, dtype, entry.shape, element_count, header_size + start)
+    return Tensor(
+        name, dtype, shapes.setdefault(entry.shape, entry.shape), element_count, header_size + start
+    )
