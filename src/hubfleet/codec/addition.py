@@ -26,6 +26,8 @@ class ModelAdder:
 
     def __init__(self, layout: Layout, model: memoryview, round_number: int, *, is_verified: bool) -> None:
         """model is the parent, and becomes that of round_number. Without is_verified, the caller knows its hash."""
+        self.has_changed_sums = False
+        """Whether finish may have changed a value after add_range."""
         self._layout = layout
         self._model = model
         self._round = round_number
@@ -45,6 +47,7 @@ class ModelAdder:
         layout, statistics = self._layout, self._layout.list_statistics(self._model)
         sums, digests = [values.copy() for values in statistics], self._hash_tied_originals()
         layout.finish_addition(self._model, self._parent_statistics)
+        self.has_changed_sums = bool(layout.ties) or not all(map(np.array_equal, sums, statistics))
         copies = {view.name for tie in layout.ties for view in tie[1:]}
         for name, base, total, result in zip(
             sorted(layout.statistics), self._parent_statistics, sums, statistics, strict=True

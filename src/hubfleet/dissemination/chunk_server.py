@@ -23,6 +23,8 @@ from hubfleet.transport.messenger import Reply
 from hubfleet.transport.pacer import Priority
 
 UPLOAD_SLOT_COUNT = 8
+DELTA_SLOT_COUNT = 64
+"""For a delta in memory, whose replies need no buffer. A reader with a slow downlink keeps its slots for long."""
 REPEAT_SLOT_COUNT = 2
 ADVERTISED_ROUND_COUNT = 3
 PARTIAL_ADVERT_DELAY = 0.02
@@ -55,7 +57,7 @@ class ChunkServer:
         self._served_times: dict[int, float] = {}
         self._next_staging_time = -math.inf
         self._delta_read_times: dict[ModelKey, float] = {}
-        context.messenger.serve(ReadModel, self._serve_chunks, UPLOAD_SLOT_COUNT, sheds_load=True)
+        context.messenger.serve(ReadModel, self._serve_chunks, DELTA_SLOT_COUNT, sheds_load=True)
 
     def set_held(self, held: Commit) -> None:
         self.held_round, self.newest_delta_key = held.round, (held.round, held.record.body.model.sha256)
@@ -187,6 +189,10 @@ class ChunkServer:
         await asyncio.sleep(delay)
 
     async def _serve_chunks(self, sender: int, request: ReadModel, payload: Buffer) -> Reply:
+        is_in_memory = request.is_delta and (request.round, request.sha256) in self.buffers
+        used_slot_count = DELTA_SLOT_COUNT - self._context.messenger.count_free_slots(ReadModel)
+        if used_slot_count > UPLOAD_SLOT_COUNT and not is_in_memory and sender != self._context.peer_id:
+            raise BusyError(BUSY_REASON)
         if request.round == STAGING_ROUND and not self._context.is_in_site(sender):
             await self._pace_staging(request.size)
         if self._shard and self._shard[0] == request.round:

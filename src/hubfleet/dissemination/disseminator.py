@@ -37,12 +37,13 @@ from hubfleet.runtime.memory_limit import COPY_BUFFER_COUNT, ROUND_BUFFER_COUNT
 from hubfleet.runtime.milestones import Milestone, log_milestone
 from hubfleet.runtime.tasks import Debouncer, Signal, get_time
 from hubfleet.store.deltas import DeltaStep, is_small_delta
-from hubfleet.store.round_store import RoundStore
+from hubfleet.store.round_store import PARENT_CHECK_SECONDS, RoundStore
 from hubfleet.transport.channel import Channel
 
 logger = logging.getLogger(__name__)
 
 LAGGING_COMMIT_COUNT = 4
+PARENT_CHECK_SHARE = 0.9  # Of the time for which a check serves, before it is repeated.
 WRONG_MODEL_REASON = "it computes another model than a quorum, from the same delta"
 
 
@@ -109,8 +110,9 @@ class ModelDisseminator:
         context.ledger_changed.subscribe(self._on_ledger_changed)
         store.changed.subscribe(self._on_store_changed)
         links.down_callbacks.append(self._on_link_down)
-        dial_timer = Debouncer(self._dial_upstream)
-        current_plan.changed.subscribe(
+        dial_timer = Debouncer(self._dial_sources)
+        self._plan_changed = Signal(current_plan.changed, self.held_changed)
+        self._plan_changed.subscribe(
             lambda: dial_timer.schedule(max(0.0, current_plan.open_time - get_time()))
         )
 
@@ -133,11 +135,12 @@ class ModelDisseminator:
         self._unheld_commit_count = 0 if is_held else self._unheld_commit_count + 1
         self._candidate = None
 
-    def _dial_upstream(self) -> None:
-        """Otherwise the delta waits for a handshake at each level of the importers' forest."""
+    def _dial_sources(self) -> None:
+        """Otherwise the delta waits for a handshake at each level of the importers' forest, and of the site."""
         context, plan = self._context, self._current_plan.plan
         if plan is None or self._candidate or self._download:
             return
+        context.messenger.prepare_calls(filter(context.is_in_site, self._links.get_peer_ids()))
         live_peers = context.ledger.record.live_peers & ~plan.excluded_peers
         target = Target(plan.round, EMPTY_DELTA, plan.hubs, live_peers, None, None)
         if find_importer(context.roster, context.site_peer_ids, plan.round, live_peers) == context.peer_id:
@@ -232,7 +235,7 @@ class ModelDisseminator:
 
     async def _maintain_chain(self) -> None:
         """Write the checkpoints, and verify the next round's parent, while no vote waits for either."""
-        context, estimator = self._context, self.idle_estimator
+        context = self._context
         while True:
             if held := self.held:
                 if (step := self._last_step) and context.ledger.last_change == LastChange(
@@ -240,12 +243,20 @@ class ModelDisseminator:
                 ):
                     await self._save_change(step)  # Its round may have turned the momentum on.
                 await self._store.shorten_chain(held.round, held.record.body.model.sha256)
-                if held is self.held and context.settings.is_compact and estimator.collection_seconds:
-                    await self.held_changed.wait(max(0.0, estimator.idle_time - get_time()))
-                    if held is self.held and self._candidate is None:
-                        await self._store.verify_parent(held.round, held.record.body.model)
+                await self._verify_next_parent(held)
             if held is self.held:
                 await self.held_changed.wait()
+
+    async def _verify_next_parent(self, held: Commit) -> None:
+        """Keep the check of held recent while the next round collects, so that its delta finds that work done."""
+        plan, min_time = self._current_plan, self.idle_estimator.idle_time
+        while held is self.held and self._candidate is None and self._context.settings.is_compact:
+            is_collecting = plan.plan and plan.plan.round == held.round + 1 and get_time() < plan.deadline
+            if (delay := max(min_time, plan.open_time) - get_time() if is_collecting else math.inf) > 0:
+                await self._plan_changed.wait(delay)
+            else:
+                min_time = get_time() + PARENT_CHECK_SHARE * PARENT_CHECK_SECONDS
+                await self._store.verify_parent(held.round, held.record.body.model, max_age=0.0)
 
     async def _advance_download(self, download: Download) -> None:
         target, buffer = download.target, download.buffer

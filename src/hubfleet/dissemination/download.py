@@ -82,6 +82,10 @@ class Download:
         self._link_failures: dict[int, asyncio.Future[OSError | None]] = {}
         # Peers start at different chunks, so that they have something to give each other.
         self._first_chunk = context.rng.randrange(len(buffer.manifest.chunk_digests) or 1)
+        if target.parent and self.policy.is_importer and context.roster.is_slow_source(context.peer_id):
+            self._first_chunk = (
+                0  # No other site asks for them, and this one can hash the model as they arrive.
+            )
 
     def is_receiving(self, neighbours: Collection[int]) -> bool:
         """Return whether one of neighbours is sending a chunk. On a slow link, that can take several rounds."""

@@ -1,5 +1,6 @@
-"""Computes a round's model as its delta arrives: each chunk is decoded, checked and added to the parent."""
+"""Computes a round's model as its delta arrives: each chunk is decoded, checked, added to the parent and hashed."""
 
+import hashlib
 from functools import partial
 
 from hubfleet.codec.addition import ModelAdder, WrongModelError
@@ -9,11 +10,34 @@ from hubfleet.context import PeerContext
 from hubfleet.dissemination.model_buffer import ModelBuffer
 from hubfleet.dissemination.target import Target
 from hubfleet.ledger.bitmap import list_bits
-from hubfleet.ledger.record import USUAL_CHUNK_BYTES, ModelManifest
+from hubfleet.ledger.record import USUAL_CHUNK_BYTES, ModelManifest, compute_chunk_size
 from hubfleet.overlay.plan import CandidateResult
+from hubfleet.runtime.buffers import compute_digest
 from hubfleet.runtime.tasks import Signal, run_concurrently
 from hubfleet.store.deltas import is_small_delta
 from hubfleet.store.round_store import RoundStore
+
+
+class ManifestHasher:
+    """Computes ModelManifest.from_model while the model is being written from its start. The methods block."""
+
+    def __init__(self, model: memoryview, chunk_size: int) -> None:
+        self.chunk_size = chunk_size
+        self._model = model
+        self._sha256 = hashlib.sha256()
+        self._digests: list[bytes] = []
+
+    def hash_prefix(self, size: int) -> None:
+        """The first size bytes of the model must not change afterwards."""
+        stop = size if size == len(self._model) else size - size % self.chunk_size
+        for offset in range(len(self._digests) * self.chunk_size, stop, self.chunk_size):
+            chunk = self._model[offset : offset + self.chunk_size]
+            self._sha256.update(chunk)
+            self._digests.append(compute_digest(chunk))
+
+    def finish(self) -> ModelManifest:
+        self.hash_prefix(len(self._model))
+        return ModelManifest(self._sha256.digest(), len(self._model), self.chunk_size, tuple(self._digests))
 
 
 class ModelBuilder:
@@ -39,6 +63,12 @@ class ModelBuilder:
         self._checksum = checksum
         self._magnitudes = codec.layout.measure_magnitudes(model) if needs_magnitudes else ()
         self._adder = ModelAdder(codec.layout, model, target.round, is_verified=True)
+        self._added_chunks = 0
+        assert target.parent is not None
+        # In store version 1, small models have chunks of the usual size too.
+        is_resized = target.manifest.chunk_digests and target.parent.chunk_size == USUAL_CHUNK_BYTES
+        chunk_size = compute_chunk_size(len(model)) if is_resized else target.parent.chunk_size
+        self._hasher = ManifestHasher(model, chunk_size)
 
     def add_chunks(self, delta: ModelBuffer, chunks: int) -> None:
         for index in list_bits(chunks):
@@ -51,16 +81,23 @@ class ModelBuilder:
                     self._adder.add_range(offset, values)
             except ValueError:
                 self.wrong_chunks, self.is_complete = self.wrong_chunks | 1 << index, False
+            self._added_chunks |= 1 << index
+            self._hash_added_prefix()
+
+    def _hash_added_prefix(self) -> None:
+        """The last chunk then leaves little to hash, if the chunks arrive in order. Ties are restored last."""
+        layout, prefix_count = (
+            self._codec.layout,
+            (self._added_chunks ^ self._added_chunks + 1).bit_length() - 1,
+        )
+        if not layout.ties:
+            self._hasher.hash_prefix(layout.find_first_model_offset(prefix_count * self._codec.chunk_size))
 
     def finish(self) -> CandidateResult:
-        parent, has_delta = self._target.parent, bool(self._target.manifest.chunk_digests)
-        assert parent is not None
-        has_same_statistics = self._adder.finish() if has_delta else True
-        # In store version 1, small models have chunks of the usual size too.
-        chunk_size = None if has_delta and parent.chunk_size == USUAL_CHUNK_BYTES else parent.chunk_size
-        return CandidateResult(
-            ModelManifest.from_model(self._model, chunk_size), has_same_statistics, self._magnitudes
-        )
+        has_same_statistics = self._adder.finish() if self._target.manifest.chunk_digests else True
+        if self._adder.has_changed_sums:
+            self._hasher = ManifestHasher(self._model, self._hasher.chunk_size)
+        return CandidateResult(self._hasher.finish(), has_same_statistics, self._magnitudes)
 
 
 class DeltaEvaluation:

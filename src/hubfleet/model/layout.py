@@ -335,6 +335,16 @@ class Layout:
             for block in arithmetic.iterate_blocks(len(values)):
                 yield values[block], delta[block], first_index + block.start
 
+    def find_first_model_offset(self, offset: int) -> int:
+        """Return the lowest offset in a model that the values of a vector from offset on are added to."""
+        starts = [self.model_size]
+        for start in {offset, max(offset, self.float64_size)}:  # Each section is in the order of the file.
+            if start < self.vector_size:
+                segment = self._merged_segments[bisect.bisect_right(self._merged_offsets, start) - 1]
+                index = (start - segment.vector_offset) // segment.vector_dtype.itemsize
+                starts.append(segment.tensor.file_offset + index * segment.tensor.dtype.itemsize)
+        return min(starts)
+
     def list_statistics(self, model: Buffer) -> list[Array]:
         """Return flat views of the statistics in model."""
         return [self._segments[name].tensor.get_values(model) for name in sorted(self.statistics)]

@@ -43,11 +43,14 @@ class ModelCache:
         return self.entry if self.entry and self.entry.manifest.sha256 == sha256 else None
 
     async def read_model(self, sha256: bytes, is_writable: bool) -> memoryview | None:
-        """One verification serves the readers of a few seconds, since each of them uses the model for as long."""
+        """One verification serves the readers of a few seconds, since each of them uses the model for as long.
+
+        A writable model gets a delta, and needs none: the SHA-256 of that sum must equal a quorum's.
+        """
         if (entry := self.find_entry(sha256)) is None:
             return None
         context, start_time, view = self._context, get_time(), entry.create_view()
-        if start_time > entry.verification_time + context.settings.failure_timeout:
+        if not is_writable and start_time > entry.verification_time + context.settings.failure_timeout:
             if not await context.disk.run(lambda: entry.manifest.matches(entry.buffer)):
                 context.faults.report_own_fault("a model has changed in its memory")
                 self.entry = None if self.entry is entry else self.entry

@@ -124,6 +124,7 @@ class RoundStore:
         self._model_lock = asyncio.Lock()
         self._read_lock = asyncio.Lock()
         self._checkpoint_lock = asyncio.Lock()
+        self._parent_lock = asyncio.Lock()
 
     async def load(self) -> None:
         """Index the files. Writes nothing."""
@@ -432,15 +433,19 @@ class RoundStore:
         key = round_number, sha256
         return bool(await self._run_check(key, partial(deltas.check_device, self.files, key)))
 
-    async def verify_parent(self, round_number: int, manifest: ModelManifest) -> bool:
-        """Return whether the next round may be derived from this model. A recent check serves unchanged files."""
-        key, start_time, (check_time, known) = (round_number, manifest.sha256), get_time(), self._parent_check
-        if len(self.deltas.list_chain(key)) >= deltas.MAX_CHAIN_LENGTH:
-            return False
-        known = known if check_time > max(self._failure_time, start_time - PARENT_CHECK_SECONDS) else []
-        versions = await self._run_check(key, partial(deltas.check_digests, self.files, key, manifest, known))
-        if versions != known:
-            self._parent_check = start_time, versions or []
+    async def verify_parent(
+        self, round_number: int, manifest: ModelManifest, max_age: float = PARENT_CHECK_SECONDS
+    ) -> bool:
+        """Return whether the next round may be derived from this model. A check of max_age serves unchanged files."""
+        key, min_time = (round_number, manifest.sha256), get_time() - max_age
+        async with self._parent_lock:  # The delta may arrive during the check that precedes it.
+            if len(self.deltas.list_chain(key)) >= deltas.MAX_CHAIN_LENGTH:
+                return False
+            start_time, (check_time, known) = get_time(), self._parent_check
+            known = known if check_time > max(self._failure_time, min_time) else []
+            check = partial(deltas.check_digests, self.files, key, manifest, known)
+            if (versions := await self._run_check(key, check)) != known:
+                self._parent_check = start_time, versions or []
         return bool(versions)
 
     async def _run_check(self, key: ModelKey, read: Callable[[list[DeltaFile]], ResultT]) -> ResultT | None:

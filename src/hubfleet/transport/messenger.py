@@ -64,14 +64,17 @@ class _Service:
     draining_replies: list[tuple[int, float]] = field(default_factory=list)
     """The receiver's id and the enqueue time of each reply that is still in a send queue."""
 
-    def is_busy(self, sender: int) -> bool:
+    def is_busy(self, sender: int, is_in_site: Callable[[int], bool]) -> bool:
         """Return whether no slot is free or, with sheds_load, CONGESTED_REPLY_COUNT slow replies are queued.
 
         A reply is slow after CONGESTION_SECONDS. Slow replies count only if they go to that many distinct peers or
-        all to sender: otherwise the bottleneck is the downlink of their receivers.
+        all to sender: otherwise the bottleneck is the downlink of their receivers. Those to other sites do not count
+        for a sender in this site, which may have no other source.
         """
         oldest_time = get_time() - CONGESTION_SECONDS
         receivers = [peer_id for peer_id, time in self.draining_replies if time < oldest_time]
+        if receivers and is_in_site(sender):
+            receivers = list(filter(is_in_site, receivers))
         is_congested = max(len(set(receivers)), receivers.count(sender)) >= CONGESTED_REPLY_COUNT
         return self.free_slot_count == 0 or (self.sheds_load and is_congested)
 
@@ -157,6 +160,9 @@ class Messenger:
             get_time() - CONGESTION_SECONDS,
         )
         return sum(time >= oldest_time for _, time in replies)
+
+    def count_free_slots(self, request_type: type[Message]) -> int:
+        return self._services[request_type.__name__].free_slot_count
 
     async def open_listener(self) -> None:
         """Complete handshakes, which shows that this peer runs. Until start, each connection is then closed."""
@@ -250,7 +256,9 @@ class Messenger:
             is_pooled = self._directory.is_dialable(channel.peer_id) and self._find_pooled(channel.peer_id)
             if is_usable and not channel.is_link and not is_pooled:
                 self._pool[channel.peer_id] = channel
-            if service.is_busy(channel.peer_id) or not self.admission.admit_message(channel):
+            if service.is_busy(
+                channel.peer_id, self._directory.is_in_site
+            ) or not self.admission.admit_message(channel):
                 channel.send_frame(encode_header(Kind.REFUSAL, envelope.request_id, BUSY_REASON))
                 return
             service.free_slot_count -= 1

@@ -9,6 +9,7 @@ from hubfleet.transport.channel import Message, ResponseT
 from hubfleet.transport.messenger import Messenger
 from hubfleet.transport.pacer import (
     CONGESTED_DELAY,
+    MAX_REQUEST_BYTES,
     MAX_WINDOW_BYTES,
     MIN_REQUEST_COUNT,
     MIN_WINDOW_BYTES,
@@ -17,6 +18,8 @@ from hubfleet.transport.pacer import (
 )
 
 INITIAL_WINDOW_SECONDS = 0.05
+MAX_INITIAL_WINDOW_SECONDS = 0.25
+"""A busy source takes that long to answer. It allows at most MAX_REQUEST_BYTES, since a stated rate may be wrong."""
 SLOW_PORT_SECONDS = 25.0
 """How long downloads avoid a peer of this site after an overdue reply. See journal/slow-importer.md."""
 
@@ -26,12 +29,16 @@ class TransferEngine:
         self, messenger: Messenger, is_in_site: Callable[[int], bool], model_size: int, downlink_mbit: float
     ) -> None:
         """downlink_mbit is the stated rate, or 0. Importers and hubs rotate, so many have not measured their link."""
-        stated_bytes = min(downlink_mbit * 125_000 * INITIAL_WINDOW_SECONDS, model_size / MIN_REQUEST_COUNT)
+        rate = downlink_mbit * 125_000
+        stated_bytes = max(
+            rate * INITIAL_WINDOW_SECONDS, min(rate * MAX_INITIAL_WINDOW_SECONDS, MAX_REQUEST_BYTES)
+        )
+        stated_bytes = min(stated_bytes, model_size / MIN_REQUEST_COUNT)
         window_bytes = max(2 * MIN_WINDOW_BYTES, min(int(stated_bytes), MAX_WINDOW_BYTES))
         if (
             downlink_mbit
         ):  # A request cannot be withdrawn, and its site's other peers must not time out behind it.
-            window_bytes = min(window_bytes, math.ceil(downlink_mbit * 125_000 * CONGESTED_DELAY))
+            window_bytes = min(window_bytes, math.ceil(rate * CONGESTED_DELAY))
         self.lan_uplink, self.lan_downlink = Pacer(MAX_WINDOW_BYTES), Pacer(MAX_WINDOW_BYTES)
         self.wan_uplink, self.wan_downlink = Pacer(model_size=model_size), Pacer(window_bytes, model_size)
         self._messenger = messenger

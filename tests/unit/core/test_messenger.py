@@ -39,11 +39,14 @@ class BlockedConnection:
         (True, (1, 2, 3, 4), Kind.REFUSAL),
         (True, (1, 1, 1, 2), Kind.RESPONSE),
         (False, (1, 1, 1, 1), Kind.RESPONSE),
+        (True, (1, 2, 3, 100), Kind.RESPONSE),
+        (True, (100, 101, 102, 103), Kind.REFUSAL),
     ],
 )
 def test_slow_replies_make_only_a_load_shedding_service_busy(monkeypatch, sheds_load, senders, expected_kind):
     """A hub that declined the coordinator's request for its sum made the round start again without end."""
     monkeypatch.setattr(messenger_module, "CONGESTION_SECONDS", -1.0)
+    monkeypatch.setattr(PermissiveDirectory, "is_in_site", lambda directory, peer_id: peer_id >= 100)
 
     async def serve_read(sender, request, payload):
         return True, b"data"

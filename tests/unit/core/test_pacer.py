@@ -48,7 +48,7 @@ def test_window_converges_to_the_target_delay_and_measures_the_link(clock, bytes
 
 @pytest.mark.parametrize(
     ("model_size", "downlink_mbit", "expected_bytes"),
-    [(80e6, 500, 3_125_000), (80e6, 30, 2**18), (80e6, 0, 2**18), (1e6, 500, 2**18), (1e9, 10_000, 2**23)],
+    [(80e6, 500, 3_125_000), (80e6, 30, 937_500), (80e6, 0, 2**18), (1e6, 500, 2**18), (1e9, 10_000, 2**23)],
 )
 def test_first_download_window_follows_the_stated_rate(model_size, downlink_mbit, expected_bytes):
     engine = TransferEngine(Mock(), lambda peer_id: False, model_size, downlink_mbit)
