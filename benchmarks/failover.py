@@ -58,7 +58,14 @@ class Faults:
         if role:
             actions[action](host := self._find_role(role))
             return self._sites[host.site] if action == "congested" else [host]
-        return {"none": list, "F2": self._split_hubs, "F3": self._stop_sites, "grey": self._degrade}[name]()
+        faults: dict[str, Callable[[], list[Host]]] = {
+            "none": list,
+            "F2": self._split_hubs,
+            "F3": lambda: self._stop_sites([]),
+            "F3+coordinator": lambda: self._stop_sites([self._find_role("coordinator").site]),
+            "grey": self._degrade,
+        }
+        return faults[name]()
 
     def _list_hubs(self) -> list[Host]:
         """Return the coordinator first."""
@@ -104,8 +111,8 @@ class Faults:
         self._simulation.partition(minority, self._simulation.list_other_hosts(minority))
         return minority
 
-    def _stop_sites(self) -> list[Host]:
-        self._simulation.apply_to_hosts(Host.lose_power, hosts := self._select_sites(0.3, [], []))
+    def _stop_sites(self, included: list[str]) -> list[Host]:
+        self._simulation.apply_to_hosts(Host.lose_power, hosts := self._select_sites(0.3, included, []))
         return hosts
 
     def _flap(self, hosts: list[Host]) -> None:
@@ -158,7 +165,7 @@ def _run_trial(fault: str, delay: float, log_path: Path | None) -> Trial:
     round_count = 1 if fault.startswith(STOPS) else FAULTY_ROUND_COUNT
     simulation.wait_for_round(last_round := WARM_UP_ROUND + round_count)
     sent_bytes = max(port.sent.byte_count - start for port, start in zip(ports, start_bytes, strict=True))
-    if fault in ("none", "F2", "F3", "grey"):
+    if fault in ("none", "F2", "F3", "F3+coordinator", "grey"):
         faults.is_active = fault == "grey"
         if fault != "grey":
             simulation.heal_all()
@@ -188,7 +195,9 @@ _warmed_up: tuple[LargeSimulation, ArrivalMeter, io.StringIO]
 
 
 def compare_faults(
-    fault: Annotated[list[str], typer.Option(help="ACTION-ROLE (see Faults.inject), F2, F3 or grey.")],
+    fault: Annotated[
+        list[str], typer.Option(help="ACTION-ROLE (see Faults.inject), F2, F3, F3+coordinator or grey.")
+    ],
     share: Annotated[list[float] | None, typer.Option(help="Of the round, before the fault.")] = None,
     peers: int = 250,
     max_site_size: int = 3,

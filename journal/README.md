@@ -35,6 +35,8 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Coordinators stepped down in turn behind a slow former hub](stall-behind-a-former-hub.md)
 - [Data path](data-path.md)
 - [Failing over in seconds](fast-failover.md)
+- [Flapping sites were elected as hubs again and again](flapping-hubs.md)
+- [Live hubs were replaced](live-hubs-replaced.md)
 - [One slow box in each dialable site left a single hub](slow-boxes-left-one-hub.md)
 - [Rounds under faults, and the coordinator's cost](rounds-under-faults.md)
 - [Grey failures on 400 peers](grey-failures.md)
@@ -517,6 +519,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [8-bit batches](eight-bit-batches.md)
 - [A fifth fewer bytes at the same error](subtractive-dither.md)
 - [A model of many tensors exceeded the documented memory](many-tensors-exceeded-the-memory.md)
+- [No ping found a starved hub or relay](starved-peers.md)
 - [Release 0.5.0 on separate machines](streaming-on-4000-peers.md)
 - [Storing a round as a delta beside a checkpoint](checkpoints.md)
 - [The chunk format](chunk-format.md)

@@ -10,7 +10,7 @@ from typing import Self, TextIO, TypeVar
 from unittest import mock
 
 from hubfleet.errors import HubfleetError, NotFoundError, PrunedError, UnavailableError
-from hubfleet.overlay import gateways
+from hubfleet.overlay import failure_detector, gateways
 from hubfleet.peer.peer import Peer
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.views import RoundView, UpdateView
@@ -57,6 +57,8 @@ class Simulation(Fleet):
         # The roster's rates are divided by byte_scale, and control traffic keeps its true size.
         gateway_rate = gateways.GATEWAY_BYTES_PER_SECOND / self.config.byte_scale
         self._exit_stack.enter_context(mock.patch.object(gateways, "GATEWAY_BYTES_PER_SECOND", gateway_rate))
+        # A virtual process computes in no time.
+        self._exit_stack.enter_context(mock.patch.object(failure_detector, "process_time", lambda: 0.0))
         # A collection can report an unretrieved exception, so it must happen at reproducible points.
         if gc.isenabled():
             gc.disable()

@@ -89,6 +89,7 @@ class PeerComponents:
             links,
             can_lead=self._can_lead,
             has_slow_uplink=transfers.has_slow_uplink,
+            is_starved=lambda: detector.is_starved,
         )
         self.disseminator = disseminator = ModelDisseminator(
             context,

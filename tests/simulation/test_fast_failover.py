@@ -103,6 +103,20 @@ def test_idle_hub_is_replaced_if_it_stops_but_not_if_its_responses_are_lost(monk
         assert len(set(simulation.find_hosts_with_role("hub")) - {hub}) == len(hubs)
 
 
+def test_liveness_check_of_a_dead_hub_keeps_a_hub_whose_responses_are_lost(monkeypatch):
+    with create_simulation(round_period=20.0) as simulation:
+        run_to_round(simulation, 1)
+        simulation.run_for(12.0)
+        coordinator = find_role(simulation, "coordinator")
+        dead_hub, live_hub = (hub for hub in simulation.find_hosts_with_role("hub") if hub is not coordinator)
+        monkeypatch.setattr(live_hub.peer.components.voter, "_send", lambda response, is_urgent: None)
+
+        dead_hub.lose_power()
+        simulation.run_until(lambda: dead_hub.name not in coordinator.get_status().hubs, 5, "a new plan")
+
+        assert live_hub.name in coordinator.get_status().hubs
+
+
 def test_long_paths_replace_no_hub():
     timeline = io.StringIO()
     with create_simulation(round_trip_time=0.7, timeline=timeline) as simulation:

@@ -84,40 +84,6 @@ def test_payloads_that_60_sites_send_to_one_hub_fit_in_its_working_memory(monkey
     assert peak_bytes <= WORKING_BYTES
 
 
-@mark_known_issue("hubs are elected in both sites, and one is replaced only after timeouts", strict=False)
-def test_rounds_keep_their_period_while_the_two_fastest_sites_cannot_reach_each_other():
-    sites = (Site(3, 1000.0, 1000.0),) * 2 + (Site(2, 100.0, 100.0),) * 4
-    settings = Settings(round_period=8.0, collect_timeout=8.0)
-    with Simulation(create_config(sites, settings=settings, training_time=1.0)) as simulation:
-        run_to_round(simulation, 2)
-        simulation.partition(simulation.hosts[:3], simulation.hosts[3:6])
-
-        round_seconds = [simulation.wait_for_round(number) for number in range(3, 8)]
-
-        assert max(round_seconds) <= settings.round_period + settings.collect_timeout, round_seconds
-
-
-@mark_known_issue("the election has no penalty for a site that has just failed", strict=False)
-def test_fast_sites_that_keep_failing_are_not_elected_again():
-    sites = (Site(1, 1000.0, 1000.0),) * 3 + (Site(2, 100.0, 100.0),) * 4
-    config = create_config(
-        sites, settings=Settings(round_period=30.0, collect_timeout=20.0), training_time=3.0
-    )
-    with Simulation(config, seed=1) as simulation:
-        run_to_round(simulation, 2)
-        flapping_hosts, stable_hosts, elected_hosts = simulation.hosts[:3], simulation.hosts[3:], []
-        for _ in range(8):
-            simulation.run_for(20.0)
-            elected_hosts.append(
-                [host for host in simulation.find_hosts_with_role("hub") if host in flapping_hosts]
-            )
-            cut_id = simulation.partition(*([host] for host in flapping_hosts), stable_hosts)
-            simulation.run_for(20.0)
-            simulation.heal_partition(cut_id)
-
-        assert not any(elected_hosts[3:]), elected_hosts
-
-
 @mark_known_issue("nothing limits the dials and imports of other sites on a slow site's link", strict=False)
 @pytest.mark.usefixtures("charge_handshakes")
 def test_fast_sites_catch_up_after_an_outage_of_a_majority_site_on_a_slow_link(monkeypatch):

@@ -35,3 +35,25 @@ def test_two_sites_that_each_saw_the_other_step_down_do_not_preempt_each_other_f
 
         round_number = simulation.history.latest_round + 1
         simulation.run_until(lambda: simulation.history.latest_round >= round_number, 300, "a commit")
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_successor_keeps_the_hubs_of_a_coordinator_that_dies_before_its_first_plan(seed):
+    settings = Settings(round_period=0.0, hub_count=4)
+    config = create_config(create_sites(*[1] * 16), settings=settings, training_time=3.0, disk_latency=0.1)
+    with Simulation(config, seed) as simulation:
+        run_to_round(simulation, 2)
+
+        def find_first_heartbeat():
+            heartbeats = (host.peer.components.follower.heartbeat for host in simulation.hosts)
+            return next((item for item in heartbeats if item and item.round == 4), None)
+
+        while not (heartbeat := find_first_heartbeat()):
+            simulation.run_for(0.01)
+        assert not heartbeat.plan_id
+
+        simulation.hosts[heartbeat.coordinator].kill()
+
+        simulation.run_until(lambda: 4 in simulation.history.views, 60, "round 4")
+        live_hubs = {simulation.hosts[hub].name for hub in heartbeat.hubs if hub != heartbeat.coordinator}
+        assert live_hubs <= set(simulation.history.views[4].hubs)

@@ -49,6 +49,8 @@ class LivenessTracker:
         """See Heartbeat.check_count."""
         self.checked_peers = 0
         """Bitmap of the peers that have responded since the latest liveness check began."""
+        self.reached_peers = 0
+        """checked_peers, and the peers from which a ping or its response has arrived since then."""
         self.full = 0
         """Bitmap of the peers whose latest response has Flag.FULL."""
         self.quarantined = self.pending = self.current = self.training = 0
@@ -73,6 +75,7 @@ class LivenessTracker:
 
         self.ever_live_peers |= live_peers
         self.checked_peers |= live_peers
+        self.reached_peers |= live_peers
         self._live_peers.add(live_peers, now)
         self._promised.add(promised, now)
         self._accepting.add(merge_flag(0, Flag.ACCEPTING), now)
@@ -88,11 +91,12 @@ class LivenessTracker:
         return promised
 
     def start_check(self) -> None:
-        self.check_count, self.checked_peers = self.check_count + 1, 0
+        self.check_count += 1
+        self.checked_peers = self.reached_peers = 0
 
     def expire_unchecked_peers(self) -> None:
-        """Count only checked_peers as live, until the others respond."""
-        self._live_peers.retain(self.checked_peers)
+        """Count only reached_peers as live, until the others respond."""
+        self._live_peers.retain(self.reached_peers)
 
     def clear_contribution(self, peer_id: int) -> None:
         """Expect no update from peer_id, until its next response."""
@@ -102,6 +106,7 @@ class LivenessTracker:
     def add_live_peer(self, peer_id: int, now: float) -> None:
         """Record a sign of life that carries no flags."""
         self._live_peers.add(1 << peer_id, now)
+        self.reached_peers |= 1 << peer_id
 
     def get_live_peers(self, now: float, max_age: float = math.inf) -> int:
         return self._live_peers.get_bitmap(now, max_age)

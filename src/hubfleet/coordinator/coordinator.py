@@ -86,7 +86,8 @@ class Coordinator:
     def _extend_hubs(self, hubs: list[int], candidates: int) -> list[int]:
         """The election's own entries come first, since other peers may be unreachable or slow."""
         elevator, roster = self._components.elevator, self._ledger.roster
-        election, unpenalized = elevator.current, candidates & ~elevator.get_penalized_peers()
+        election = elevator.current
+        unpenalized = candidates & ~elevator.get_penalized_peers() & ~elevator.outages.unstable_peers
         candidates = roster.bitmap & (
             unpenalized if 2 * unpenalized.bit_count() > candidates.bit_count() else candidates
         )
@@ -219,12 +220,11 @@ class Coordinator:
 
     async def _fetch_shard(self, hub: int, request: ReduceShard) -> Shard:
         """A hub that is lost or slow is the state machine's to replace, so only a refusal ends the retries."""
-        context, timeout = self._context, self._context.settings.collect_timeout
+        context = self._context
         while True:
             try:
-                return (
-                    await context.messenger.call(hub, request, Shard, may_forward=True, extra_timeout=timeout)
-                )[0]
+                # Keepalives extend the timeout, and a repeated request joins the hub's computation.
+                return (await context.messenger.call(hub, request, Shard, may_forward=True))[0]
             except RefusedError as error:
                 logger.info("hub %s refuses its shard: %s", context.roster.get_name(hub), error)
                 return Shard()

@@ -2,7 +2,7 @@
 
 import logging
 from collections import defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from functools import cached_property
 from typing import TypeAlias
 
@@ -38,13 +38,19 @@ class HubAssignment:
         """The peers that are reported to have computed or read wrongly in recent rounds."""
         self.failed_peers = 0
         """The peers that have not provided a sum in this ballot."""
-        self.unreachable_peers = 1 << previous.coordinator if previous and previous.plan_id else 0
+        # The first ballot's hubs were elected with a round of lead time, and the sites are already dialling them.
+        if previous and not previous.plan_id:
+            is_lost = previous.coordinator != coordinator and not previous.is_stepping_down
+            previous = previous if is_lost and previous.ballot[0] == 1 else None
+        self.unreachable_peers = 1 << previous.coordinator if previous else 0
         """The peers that count as dead until they respond."""
         self.excluded_peers = 0
         """See Plan.excluded_peers."""
         self._replaced_hubs = 0
         """They do not return in this ballot, since each replacement postpones the close."""
         self._reporting_sites: defaultdict[int, set[str]] = defaultdict(set)
+        """For each hub, the sites that have reported it as slow, and have not submitted a batch since."""
+        self._starved_hubs = 0
         self._timing = timing
         self._roster = timing.ledger.roster
         self._settings = timing.settings
@@ -53,7 +59,7 @@ class HubAssignment:
         self._liveness = liveness
         self._extend_hubs = extend_hubs
         self._start_time = now
-        if previous and previous.plan_id:
+        if previous:
             replaced = None if coordinator in previous.hubs else previous.coordinator
             self.hubs = [coordinator if hub == replaced else hub for hub in previous.hubs]
             self.excluded_peers = (
@@ -90,12 +96,28 @@ class HubAssignment:
         self._reporting_sites[hub].add(self._roster.by_id[sender].site)
         if len(self._reporting_sites[hub]) < max(2, REPORTING_SHARE * site_count):
             return
-        timing, hubs = self._timing, self.replace_hubs(self.get_site_peers(hub) | self.slow_peers, now)
-        if hubs and timing.estimate_replacement_seconds(hubs) <= 2 * timing.estimate_replacement_seconds(
-            self.hubs
-        ):
+        if self._has_fast_replacement(self.get_site_peers(hub) | self.slow_peers, now):
             logger.warning("hub %s needs a backup, since it receives too slowly", self._roster.get_name(hub))
             self.mark_slow(hub)
+
+    def clear_slow_reports(self, peer_ids: Iterable[int]) -> None:
+        """Call when a batch of peer_ids is accepted. A replacement would only make their site send a shard again."""
+        members = self._roster.by_id
+        sites = {members[peer_id].site for peer_id in peer_ids if peer_id in members}
+        for reporting_sites in self._reporting_sites.values():
+            reporting_sites.difference_update(sites)
+
+    def add_starved_hub(self, hub: int, now: float) -> None:
+        """A ballot replaces at most hub_count such hubs, since every candidate may be starved."""
+        is_allowed = self._starved_hubs.bit_count() < self._roster.hub_count
+        if is_allowed and not has_bit(self.failed_peers, hub) and self._has_fast_replacement(1 << hub, now):
+            logger.warning("hub %s needs a backup, since it gets no CPU time", self._roster.get_name(hub))
+            self._starved_hubs |= 1 << hub
+            self.failed_peers |= 1 << hub
+
+    def _has_fast_replacement(self, peers: int, now: float) -> bool:
+        estimate_seconds, hubs = self._timing.estimate_replacement_seconds, self.replace_hubs(peers, now)
+        return bool(hubs) and estimate_seconds(hubs) <= 2 * estimate_seconds(self.hubs)
 
     def list_stragglers(
         self, progress: Mapping[int, Progress], estimated_seconds: float, now: float

@@ -2,18 +2,18 @@
 
 A liveness check is one flooded heartbeat, which every peer answers at once. So it reaches a suspect by every path, and
 shows which other peers have failed with it, and which can replace it. It also refutes a suspicion of the coordinator.
+The responses pass through other peers, any of which may stall, so the check pings the hubs too.
 """
 
 import asyncio
 import logging
-from contextlib import suppress
 from typing import NoReturn
 
 from hubfleet.consensus.messages import Heartbeat
 from hubfleet.context import PeerContext
 from hubfleet.coordinator.round import Round
 from hubfleet.ledger.bitmap import has_bit
-from hubfleet.overlay.failure_detector import FailureDetector, Ping
+from hubfleet.overlay.failure_detector import FailureDetector
 from hubfleet.runtime.tasks import Signal, get_time, run_until_first
 
 logger = logging.getLogger(__name__)
@@ -34,6 +34,16 @@ class HubMonitor:
 
     async def run(self, previous: Heartbeat | None) -> None:
         """previous is the last heartbeat of an earlier ballot of this round."""
+        await run_until_first(self._check_suspects(previous), self._replace_starved_hubs())
+
+    async def _replace_starved_hubs(self) -> NoReturn:
+        while True:
+            await self._detector.starvation_reported.wait()
+            for hub in filter(self._detector.is_peer_starved, self._list_hubs()):
+                self._round.assignment.add_starved_hub(hub, get_time())
+                self._changed.notify()
+
+    async def _check_suspects(self, previous: Heartbeat | None) -> NoReturn:
         if previous and not previous.is_stepping_down and previous.coordinator != self._context.peer_id:
             if previous.has_quorum:
                 self._context.tasks.spawn(self._back_off_if_alive(previous.coordinator))
@@ -67,7 +77,7 @@ class HubMonitor:
                 if not context.messenger.is_dialling(hub) or self._is_overdue(hub):
                     return hub
 
-        lost_peers = self._round.assignment.unreachable_peers & ~liveness.checked_peers
+        lost_peers = self._round.assignment.unreachable_peers & ~liveness.reached_peers
         suspicions = [monitor_hub(hub) for hub in hubs if not has_bit(lost_peers, hub)]
         return await run_until_first(wait_for_other_hubs(), self._ping_overdue_hubs(hubs), *suspicions)
 
@@ -77,16 +87,14 @@ class HubMonitor:
 
     async def _ping_overdue_hubs(self, hubs: list[int]) -> NoReturn:
         """The detector sends no pings while the fleet is idle, when stalls of other peers would expire a hub."""
-
-        async def ping_hub(hub: int) -> None:
-            with suppress(OSError):
-                await self._context.messenger.call(hub, Ping(), bool)
-                self._liveness.add_live_peer(hub, get_time())
-
         while True:
             await asyncio.sleep(self._context.heartbeat_interval / 2)
             for hub in filter(self._is_overdue, hubs):
-                self._context.tasks.spawn(ping_hub(hub))
+                self._context.tasks.spawn(self._ping_hub(hub))
+
+    async def _ping_hub(self, hub: int) -> None:
+        if await self._detector.ping_peer(hub):
+            self._liveness.add_live_peer(hub, get_time())
 
     async def _check_liveness(self, suspect: int) -> None:
         """If suspect does not respond, count every peer as lost that does not.
@@ -96,6 +104,8 @@ class HubMonitor:
         context, liveness, start_time = self._context, self._liveness, get_time()
         self._round.start_liveness_check()
         self._changed.notify()
+        for hub in self._list_hubs():
+            context.tasks.spawn(self._ping_hub(hub))
         check_count = liveness.check_count
         if not await self._changed.wait_until(
             lambda: context.roster.is_quorum(liveness.checked_peers), context.settings.failure_timeout
@@ -103,9 +113,9 @@ class HubMonitor:
             return
         seconds = get_time() - start_time
         timeout = max(seconds, self._detector.confirmation_timeout - seconds)
-        is_refuted = await self._changed.wait_until(lambda: has_bit(liveness.checked_peers, suspect), timeout)
+        is_refuted = await self._changed.wait_until(lambda: has_bit(liveness.reached_peers, suspect), timeout)
         if not is_refuted and liveness.check_count == check_count:
-            self._round.assignment.unreachable_peers |= context.roster.bitmap & ~liveness.checked_peers
+            self._round.assignment.unreachable_peers |= context.roster.bitmap & ~liveness.reached_peers
             liveness.expire_unchecked_peers()
             self._changed.notify()
 

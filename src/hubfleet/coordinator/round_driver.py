@@ -12,7 +12,7 @@ from hubfleet.components import PeerComponents
 from hubfleet.consensus.messages import Heartbeat, HeartbeatResponse
 from hubfleet.coordinator.coordinator import Coordinator
 from hubfleet.coordinator.round import Outcome
-from hubfleet.ledger.bitmap import decode_bitmap, has_bit
+from hubfleet.ledger.bitmap import decode_bitmap, has_bit, make_bitmap
 from hubfleet.ledger.record import Update
 from hubfleet.membership.pending_change import ProposeChange
 from hubfleet.overlay.plan import Plan
@@ -197,6 +197,11 @@ class RoundDriver:
                 heartbeat.plan_id,
                 decode_bitmap(heartbeat.separated_peers),
                 decode_bitmap(heartbeat.excluded_peers),
+            )
+            # A slow peer has a penalty of its own.
+            lost_peers = plan.excluded_peers & ~decode_bitmap(heartbeat.slow_peers)
+            self._components.elevator.outages.add_plan(
+                self._context.ledger, make_bitmap(plan.hubs), lost_peers
             )
             now, flush_milliseconds = follower.heartbeat_time, heartbeat.flush_milliseconds
             self._components.current_plan.publish(

@@ -39,9 +39,10 @@ class Status(enum.IntEnum):
     OVERLOADED = 1  # Likewise, but its CPU has delayed a recent round. It is still elected, at a lower rank.
     UNVERIFIED = 2  # A gateway that has no such evidence yet.
     INTERIOR = 3  # It keeps no links to other sites.
-    UNREACHABLE = 4  # A peer of another site has failed to connect to it.
-    INELIGIBLE = 5  # It cannot lead, or a neighbour in its site has the status SLOW_LINK.
-    SLOW_LINK = 6  # It has measured that its site's link is too slow for a hub.
+    UNSTABLE = 4  # See OutageHistory.unstable_peers and FailureDetector.is_starved.
+    UNREACHABLE = 5  # A peer of another site has failed to connect to it.
+    INELIGIBLE = 6  # It cannot lead, or a neighbour in its site has the status SLOW_LINK.
+    SLOW_LINK = 7  # It has measured that its site's link is too slow for a hub.
 
 
 class Descriptor(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -227,7 +228,7 @@ class Election:
                 max(status, Status.UNVERIFIED) if link_deficits[peer_id] else status
                 for peer_id, status in statuses.items()
             )
-            limit = Status.INTERIOR if chosen else max(limit, Status.OVERLOADED)
+            limit = Status.UNSTABLE if chosen else max(limit, Status.OVERLOADED)
             passed = {peer_id: status for peer_id, status in statuses.items() if status <= limit}
             statuses = passed | self._find_substitutes(statuses, passed, chosen) if chosen else passed
 

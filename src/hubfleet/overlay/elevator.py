@@ -12,6 +12,7 @@ from hubfleet.overlay.dial_back import DialBackProbe
 from hubfleet.overlay.election import Cache, Descriptor, Election, Status
 from hubfleet.overlay.lazy_broadcast import LazyBroadcast
 from hubfleet.overlay.links import Links
+from hubfleet.overlay.outage_history import OutageHistory
 from hubfleet.runtime.tasks import Debouncer, Signal, get_time
 from hubfleet.transport.channel import Channel
 
@@ -33,10 +34,13 @@ class Elevator:
         *,
         can_lead: Callable[[], bool],
         has_slow_uplink: Callable[[], bool],
+        is_starved: Callable[[], bool],
     ) -> None:
         self.changed = Signal()
+        self.outages = OutageHistory()
         self._can_lead = can_lead
         self._has_slow_uplink = has_slow_uplink
+        self._is_starved = is_starved
         self._penalties: dict[int, int] = {}
         """The bitmap of the peers that have needed a backup, by the round before."""
         self._overload_end_round = 0
@@ -141,6 +145,8 @@ class Elevator:
             return Status.SLOW_LINK
         if self.is_site_slow() or not self._can_lead():
             return Status.INELIGIBLE
+        if self._is_starved() or has_bit(self.outages.unstable_peers, self._context.peer_id):
+            return max(self.dial_back.status, Status.UNSTABLE)
         if not (self._links.is_gateway() and self._links.list_remote()):
             return Status.INTERIOR
         is_overloaded = self._context.ledger.round < self._overload_end_round
@@ -164,6 +170,7 @@ class Elevator:
 
     def _on_ledger_changed(self) -> None:
         ledger = self._context.ledger
+        self.outages.add_commit(ledger)
         self._elections = {
             number: item
             for number, item in self._elections.items()

@@ -25,6 +25,15 @@ def test_hub_is_replaced_once_two_sites_and_a_quarter_of_its_senders_report_it(s
     assert (script.heartbeat.hubs, list_excluded_peers(script)) == ((0, 3, 2), [1])
 
 
+def test_report_ends_when_its_site_submits_a_batch():
+    script = RoundScript(create_ledger(80_000_000))
+    script.respond()
+    for sender in (2, 4, 5):
+        report_hub(script, 1, [sender])
+        script.submit([sender])
+    assert (script.heartbeat.hubs, script.heartbeat.slow_peers) == ((0, 1, 2), b"")
+
+
 def test_reports_do_not_count_while_no_quorum_has_answered_a_liveness_check():
     script = RoundScript(create_ledger(80_000_000))
     script.flags = dict.fromkeys([0, 4, 5], USUAL_FLAGS)
