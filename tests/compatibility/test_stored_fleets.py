@@ -42,6 +42,7 @@ FIXTURE_NAMES = [
     "store-v6",
     "store-v7",
     "store-v8",
+    "store-v9",
 ]
 RECOVERED_FIXTURE_NAMES = [
     "store-v4-recovered",
@@ -49,6 +50,7 @@ RECOVERED_FIXTURE_NAMES = [
     "store-v6-recovered",
     "store-v7-recovered",
     "store-v8-recovered",
+    "store-v9-recovered",
 ]
 MOVE_FIXTURE_NAMES = ["store-v4-moved", "store-v4-unused"]
 """Those of test_moved_fleets."""
