@@ -3,37 +3,36 @@
 import asyncio
 import math
 from collections.abc import Callable
+from typing import NamedTuple
 
 from hubfleet.consensus.catch_up import StartupCatchUp
 from hubfleet.consensus.follower import Follower
-from hubfleet.consensus.messages import (
-    FLAG_BIT_COUNT,
-    Flag,
-    Heartbeat,
-    HeartbeatResponse,
-    Notice,
-    group_entries,
-)
+from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag, Heartbeat, HeartbeatResponse, Notice
 from hubfleet.consensus.model_provider import ModelProvider
-from hubfleet.consensus.paxos import Acceptor, Vote
+from hubfleet.consensus.paxos import Acceptor, Ballot, Vote
 from hubfleet.consensus.state import DurableState
 from hubfleet.context import PeerContext
 from hubfleet.dissemination.records import RecordExchange
 from hubfleet.ledger.record import EncodedRecord
 from hubfleet.ledger.round_report import SiteTraffic
+from hubfleet.overlay.plan import CandidateProgress
 from hubfleet.runtime.milestones import Milestone, log_milestone
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.store.files import RECENT_DIRECTORY
 from hubfleet.store.round_store import RoundStore
 
 
-def _get_urgent_fields(response: HeartbeatResponse) -> tuple[object, ...]:
-    """Return the fields whose change triggers a response before the next heartbeat."""
-    deferrable = Flag.PENDING | Flag.CURRENT | Flag.UNENCODED | Flag.INCOMPLETE
-    entries = [flags & ~deferrable for flags in group_entries(response.entries)]
-    replicas = response.candidate_progress.replicas if response.candidate_progress else ()
-    ballots = response.round, response.ballot, response.higher_ballot
-    return ballots, entries, replicas, response.archived_rounds, response.faulty_peers
+class _UrgentState(NamedTuple):
+    """The part of a response whose change triggers one before the next heartbeat."""
+
+    round: int
+    ballot: Ballot
+    flags: int
+    higher_ballot: Ballot | None
+    archived_rounds: tuple[int, ...]
+    faulty_peers: tuple[int, ...]
+    replicas: tuple[object, ...]
+    """CandidateProgress.replicas."""
 
 
 class Voter:
@@ -70,7 +69,7 @@ class Voter:
         self._list_pending_rounds = list_pending_rounds
         self._durable_acceptor = Acceptor(0)
         """The only acceptor state that a response may show: durable, and past the vote_delay of rule S8."""
-        self._last_response: HeartbeatResponse | None = None
+        self._sent_state: _UrgentState | None = None
         self._response_time = -math.inf
         self._check_count = 0
         self._changed = Signal(
@@ -167,61 +166,84 @@ class Voter:
             self._records.request_candidate(heartbeat.proposal)
         elif heartbeat.candidate:
             self._disseminator.set_candidate(heartbeat.candidate, heartbeat.ballot)
-        last = self._last_response
+        last = self._sent_state
         if last is None or (last.round, last.ballot) != (heartbeat.round, heartbeat.ballot):
             # If a promise follows at once, its response also answers the liveness check.
             is_overdue = heartbeat.sequence > (2 if heartbeat.has_quorum else 1)
             if is_overdue or not self._may_accept(heartbeat) or self._catch_up.vote_delay:
                 self.report_changes()
         elif heartbeat.check_count != self._check_count:
-            self._send(self._build_response(heartbeat), is_urgent=True)
+            self._send_response(heartbeat, is_urgent=True)
         elif get_time() - self._response_time > self._context.heartbeat_interval / 2:
-            self._send(self._build_response(heartbeat), is_urgent=False)
+            self._send_response(heartbeat, is_urgent=False)
         self._check_count = heartbeat.check_count
 
     def report_changes(self) -> None:
         if heartbeat := self._follower.heartbeat:
-            response, last = self._build_response(heartbeat), self._last_response
-            if last is None or _get_urgent_fields(response) != _get_urgent_fields(last):
-                self._send(response, is_urgent=True)
+            progress = self._get_progress(heartbeat)
+            if (state := self._get_urgent_state(heartbeat, progress)) != self._sent_state:
+                self._send_state(heartbeat, state, progress, is_urgent=True)
 
-    def _send(self, response: HeartbeatResponse, is_urgent: bool) -> None:
-        self._last_response, self._response_time = response, get_time()
-        self._follower.send_response(response, is_urgent)
+    def _send_response(self, heartbeat: Heartbeat, is_urgent: bool) -> None:
+        progress = self._get_progress(heartbeat)
+        self._send_state(heartbeat, self._get_urgent_state(heartbeat, progress), progress, is_urgent)
 
-    def _build_response(self, heartbeat: Heartbeat) -> HeartbeatResponse:
+    def _get_progress(self, heartbeat: Heartbeat) -> CandidateProgress | None:
+        return self._disseminator.get_candidate_progress() if heartbeat.candidate else None
+
+    def _get_urgent_state(self, heartbeat: Heartbeat, progress: CandidateProgress | None) -> _UrgentState:
         is_healthy = self._catch_up.has_read_quorum and self._state.storage_error is None
         has_promised = self._catch_up.is_voter and self._has_promised(heartbeat)
         flags = (
             Flag.HEALTHY * is_healthy
             | (self.get_contribution_flags() if is_healthy else 0)
-            | Flag.PENDING * (is_healthy and bool(self._list_pending_rounds()))
-            | Flag.CURRENT * (is_healthy and heartbeat.round - 1 in self._list_pending_rounds())
             | Flag.ACCEPTING * self._may_accept(heartbeat)
             | Flag.PROMISED * has_promised
             | Flag.VOTED * (has_promised and self._has_voted(heartbeat))
-            | Flag.UNENCODED * self.is_unencoded(heartbeat.round)
-            | Flag.INCOMPLETE * self.is_incomplete(heartbeat.round)
             | Flag.FULL * self._is_disk_full()
             | Flag.QUARANTINED * (self._context.faults.is_quarantined() or self._lacks_vector_space())
         )
-        acceptor, open_time = self._state.acceptor, self._follower.open_time
-        return HeartbeatResponse(
+        acceptor = self._state.acceptor
+        return _UrgentState(
+            heartbeat.round,
+            heartbeat.ballot,
+            flags,
+            None if acceptor.can_accept(heartbeat.ballot) else acceptor.promised,
+            self._list_archived_rounds(),
+            self._context.faults.list_faulty_peers(),
+            progress.replicas if progress else (),
+        )
+
+    def _send_state(
+        self, heartbeat: Heartbeat, state: _UrgentState, progress: CandidateProgress | None, is_urgent: bool
+    ) -> None:
+        pending_rounds = self._list_pending_rounds() if state.flags & Flag.HEALTHY else []
+        flags = (
+            state.flags
+            | Flag.PENDING * bool(pending_rounds)
+            | Flag.CURRENT * (heartbeat.round - 1 in pending_rounds)
+            | Flag.UNENCODED * self.is_unencoded(heartbeat.round)
+            | Flag.INCOMPLETE * self.is_incomplete(heartbeat.round)
+        )
+        now, open_time = get_time(), self._follower.open_time
+        response = HeartbeatResponse(
             heartbeat.round,
             heartbeat.ballot,
             entries=(self._context.peer_id << FLAG_BIT_COUNT | flags,),
-            latest_vote=self._durable_acceptor.vote if has_promised else None,
-            higher_ballot=None if acceptor.can_accept(heartbeat.ballot) else acceptor.promised,
-            open_milliseconds=None if open_time is None else math.floor(1000 * (get_time() - open_time)),
-            archived_rounds=self._list_archived_rounds(),
+            latest_vote=self._durable_acceptor.vote if flags & Flag.PROMISED else None,
+            higher_ballot=state.higher_ballot,
+            open_milliseconds=None if open_time is None else math.floor(1000 * (now - open_time)),
+            archived_rounds=state.archived_rounds,
             is_awaited=self._state.fence is not None and self._state.fence.highest_round == heartbeat.round,
             notices=self.list_notices(),
             site_traffic=self.list_site_traffic(heartbeat),
-            faulty_peers=self._context.faults.list_faulty_peers(),
-            candidate_progress=self._disseminator.get_candidate_progress() if heartbeat.candidate else None,
+            faulty_peers=state.faulty_peers,
+            candidate_progress=progress,
             has_pending_fence=self._has_pending_fence(heartbeat),
-            commit_milliseconds=math.floor(1000 * max(0.0, get_time() - self._follower.commit_time)),
+            commit_milliseconds=math.floor(1000 * max(0.0, now - self._follower.commit_time)),
         )
+        self._sent_state, self._response_time = state, now
+        self._follower.send_response(response, is_urgent)
 
     def _has_pending_fence(self, heartbeat: Heartbeat) -> bool:
         fence = self._state.fence

@@ -6,7 +6,7 @@ import errno
 import fcntl
 import os
 import struct
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from hubfleet.runtime.buffers import Buffer
@@ -16,6 +16,7 @@ from hubfleet.storage.worker_pool import WorkerPool
 
 MAX_THREAD_COUNT = 12  # More than the fsyncs of a relay, so that its reads do not wait for them.
 BULK_THREAD_COUNT = 1  # A second one competes for the GIL with the verification (journal/intake-waits.md).
+_CREATE_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_EXCL
 _IOV_MAX = os.sysconf("SC_IOV_MAX")
 _LONG_SIZE = struct.calcsize("l")
 _FS_IOC_GETVERSION = 0x80007601 | _LONG_SIZE << 16  # _IOR('v', 1, long) in linux/fs.h
@@ -71,9 +72,12 @@ class LocalDisk:
         return sorted(os.listdir(self._resolve_path(path)))
 
     def create(self, path: str) -> None:
-        self.remove(path)  # Truncating would keep the identity and destroy hard-linked backups.
-        with self._open_file(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL):
-            pass
+        try:
+            descriptor = os.open(self._resolve_path(path), _CREATE_FLAGS, 0o600)
+        except FileExistsError:
+            self.remove(path)  # Truncating would keep the identity and destroy hard-linked backups.
+            descriptor = os.open(self._resolve_path(path), _CREATE_FLAGS, 0o600)
+        os.close(descriptor)
 
     def get_identity(self, path: str) -> str:
         with self._open_file(path, os.O_RDONLY) as descriptor:
@@ -172,16 +176,25 @@ class LocalDisk:
     def _resolve_path(self, path: str) -> str:
         return f"{self._root}/{path}"
 
-    @contextlib.contextmanager
-    def _open_file(self, path: str, flags: int) -> Iterator[int]:
-        descriptor = os.open(self._resolve_path(path), flags, 0o600)
-        try:
-            yield descriptor
-        except OSError as error:  # The error of a call on a descriptor has no filename.
-            error.filename = error.filename or self._resolve_path(path)
-            raise
-        finally:
-            os.close(descriptor)
+    def _open_file(self, path: str, flags: int) -> "_OpenFile":
+        return _OpenFile(self._resolve_path(path), flags)
+
+
+class _OpenFile:
+    """Yields a descriptor. A round opens about 100 files, and a generator as context manager costs twice as much."""
+
+    __slots__ = ("_descriptor", "_path")
+
+    def __init__(self, path: str, flags: int) -> None:
+        self._path, self._descriptor = path, os.open(path, flags)
+
+    def __enter__(self) -> int:
+        return self._descriptor
+
+    def __exit__(self, error_type: object, error: BaseException | None, traceback: object) -> None:
+        os.close(self._descriptor)
+        if isinstance(error, OSError):  # The error of a call on a descriptor has no filename.
+            error.filename = error.filename or self._path
 
 
 def _read_identity(descriptor: int) -> str:

@@ -64,9 +64,11 @@ def replace_unique_file(disk: Disk, path: str, encode: Callable[[str], Buffer]) 
 
 def _retire_replaced_file(disk: Disk, path: str) -> None:
     replaced_path = path + REPLACED_SUFFIX
-    if (identity := find_identity(disk, replaced_path)) is None:
+    try:
+        is_shared = disk.is_shared(replaced_path)
+    except FileNotFoundError:
         return
-    if identity != find_identity(disk, path) and disk.is_shared(replaced_path):
+    if is_shared and disk.get_identity(replaced_path) != find_identity(disk, path):
         # After a failed sync of the rename, a power loss could give the marked inode its first name back.
         disk.sync_directory(posixpath.dirname(path) or ".")
         disk.write(replaced_path, 0, [REPLACED_MARKER])

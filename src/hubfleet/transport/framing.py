@@ -82,6 +82,13 @@ class FrameDecoder:
         offset, end = 0, len(data)
         while offset < end:
             if self._field is None:
+                if self._finish_field is FrameDecoder._finish_prefix and offset + PREFIX_SIZE <= end:
+                    header_size, payload_size = _PREFIX.unpack_from(data, offset)
+                    frame_end = offset + PREFIX_SIZE + header_size
+                    if not payload_size and frame_end <= end and header_size <= MAX_HEADER_BYTES:
+                        self._on_frame(data[offset + PREFIX_SIZE : frame_end], b"")  # Most frames.
+                        offset = frame_end
+                        continue
                 field_end = offset + self._field_size
                 if field_end <= end:
                     self._finish_field(self, data[offset:field_end])

@@ -6,6 +6,7 @@ straight into the payload's buffer, and no per-connection buffer grows (journal/
 
 import asyncio
 import logging
+import select
 import socket
 import ssl
 import struct
@@ -61,6 +62,8 @@ class TlsConnection:
         self._uses_bbr = uses_bbr(tls_socket)
         self._has_small_packets = 0 < self.read_segment_stats().max_bytes <= SMALL_SEGMENT_BYTES
         self._descriptor = tls_socket.fileno()
+        self._poller = select.poll()
+        self._poller.register(self._descriptor, select.POLLIN)
         self._handler = handler
         self._receive_buffer = receive_buffer
         self._on_release = on_release
@@ -75,6 +78,8 @@ class TlsConnection:
         self._is_closed = False
         self._has_writer = False
         self._is_read_scheduled = False
+        self._may_have_unacknowledged = True
+        """False once the kernel's send buffer was seen empty, until the next write."""
 
     def start(self, greeting: bytes) -> None:
         """Start reading, and send the preamble without waiting for the remote one."""
@@ -125,15 +130,17 @@ class TlsConnection:
 
     def poll_frame_progress(self) -> bool:
         """The kernel of a paused peer still acknowledges keepalives, but those are single segments."""
+        is_in_frame = self._decoder is not None and self._decoder.is_in_frame
+        if not (is_in_frame or self._may_have_unacknowledged):
+            return False
         with suppress(OSError, struct.error):
             tcp_info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _PROGRESS_FIELDS.size)
             segment_count, acknowledged_bytes, received_bytes, unsent_bytes = _PROGRESS_FIELDS.unpack(
                 tcp_info
             )
             is_sending = (segment_count > 1 or unsent_bytes) and acknowledged_bytes > self._acknowledged_bytes
-            is_receiving = (
-                self._decoder and self._decoder.is_in_frame and received_bytes > self._received_bytes
-            )
+            is_receiving = is_in_frame and received_bytes > self._received_bytes
+            self._may_have_unacknowledged = bool(segment_count or unsent_bytes)
             self._acknowledged_bytes, self._received_bytes = acknowledged_bytes, received_bytes
             return bool(is_sending or is_receiving)
         return False
@@ -165,13 +172,15 @@ class TlsConnection:
 
     def _enqueue_record(self, data: bytes) -> None:
         """With segmentation offload, a virtual link can treat one write as one packet."""
-        size = _SMALL_RECORD_BYTES if self._has_small_packets else len(data)
-        for offset in range(0, len(data), size):
-            self._enqueue(data[offset : offset + size])
+        if self._has_small_packets:
+            for offset in range(0, len(data), _SMALL_RECORD_BYTES):
+                self._enqueue(data[offset : offset + _SMALL_RECORD_BYTES])
+        else:
+            self._enqueue(data)
 
     def _write_records(self) -> None:
         """Write from the head of the queue. OpenSSL requires the same bytes again after a blocked write."""
-        queue = self._send_queue
+        queue, self._may_have_unacknowledged = self._send_queue, True
         try:
             for _ in range(_RECORDS_PER_CALLBACK):
                 if not queue:
@@ -207,6 +216,7 @@ class TlsConnection:
 
         Never rely on another readiness event before that: after a TCP reset, uvloop calls the reader
         once and stops polling, and data that OpenSSL has already decrypted raises no event.
+        A read into _receive_buffer leaves no such data, and poll costs a seventh of a read that fails.
         """
         read = self._socket.read
         try:
@@ -222,6 +232,8 @@ class TlsConnection:
                     decoder.advance(size)
                 else:
                     decoder.feed(self._receive_buffer[:size])
+                    if not self._poller.poll(0):
+                        return
         except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
             return
         except WireVersionError as error:
