@@ -57,7 +57,9 @@ async def measure_root(layout: Layout, updates: list[EncodedUpdate], directory: 
     start_time = time.process_time()
     entries = await asyncio.gather(*map(receive_update, updates))
     arrival_time = time.process_time()
-    batch = await WeightedSum.from_entries(entries).encode(store, SITE_STEP_RATIO)
+    batch = WeightedSum.from_entries(entries)
+    batch.open_stream(SITE_STEP_RATIO)
+    await batch.encode(store)
     end_time = time.process_time()
 
     def decode_vector(chunks: list) -> np.ndarray:

@@ -317,10 +317,10 @@ class ChunkLayout:
     def is_valid_shard_map(self, shard_map: ShardMap) -> bool:
         return sum(count for _, count in shard_map) == len(self.chunks)
 
-    def pop_chunks(self, missing: list[int], max_bytes: int) -> range:
-        """Remove and return the first consecutive chunks of missing: as many as fit max_bytes, or one."""
+    def pop_chunks(self, missing: list[int], max_bytes: int, stop: int | None = None) -> range:
+        """Remove and return the first consecutive chunks of missing below stop: as many as fit max_bytes, or one."""
         count, size = 1, self.sizes[missing[0]]
-        while count < len(missing) and missing[count] == missing[0] + count:
+        while count < len(missing) and missing[count] == missing[0] + count != stop:
             if (size := size + self.sizes[missing[count]]) > max_bytes:
                 break
             count += 1

@@ -51,6 +51,28 @@ class RelayProgress:
         return self._counts[base_round]
 
 
+class BusyTimer:
+    """Measures the time during which none of several overlapping activities runs."""
+
+    def __init__(self) -> None:
+        self._active_count = 0
+        self._idle_seconds = self._change_time = 0.0
+
+    def get_idle_seconds(self) -> float:
+        """Only the difference of two results has a meaning."""
+        return self._idle_seconds + (0.0 if self._active_count else get_time() - self._change_time)
+
+    @contextmanager
+    def count_as_busy(self) -> Iterator[None]:
+        self._idle_seconds = self.get_idle_seconds()
+        self._active_count += 1
+        try:
+            yield
+        finally:
+            self._active_count -= 1
+            self._change_time = get_time()
+
+
 class StallMonitor:
     """Follows the RelayProgress count of one replica of one vector."""
 

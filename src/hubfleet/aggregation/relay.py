@@ -6,10 +6,15 @@ once and names the keys that were taken before; the sender then batches the rest
 
 A batch has one coefficient, so an update that may be capped or clipped travels apart from the others. If the
 coordinator finds one inside a batch, its plan names the peer, and the same conflict replies split the batch.
+
+Only complete inputs are admitted, and the barrier decides on them. But once every expected input has been offered, the
+relay speculates that those will be the batch, and streams their sum. If the barrier decides otherwise, that stream is
+cancelled before its manifest is final, so no receiver ever uses it.
 """
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import TypeAlias
@@ -47,6 +52,7 @@ class _Output:
     inputs: list[Entry]
     after: "list[_Output]"
     """Outputs of smaller updates, which were separated from this one and go first."""
+    is_root: bool
     task: "asyncio.Task[None] | None" = None
     upload: Upload | None = None
     is_delivered: bool = False
@@ -82,12 +88,15 @@ class Relay:
         self._separated: set[UpdateKey] = set()
         """Keys that a plan has kept out of every sum. They stay out until they are settled."""
         self._outputs: list[_Output] = []
+        self._speculative_outputs: dict[Group, _Output] = {}
+        """Not in _outputs. One whose task has ended stays, so that the same inputs are not tried again."""
         self._unsummable: set[Entry] = set()
         """Inputs whose sum came out wrong here, and which are sent on one by one."""
         self._batching: dict[Group, asyncio.Task[None]] = {}
-        self._changed = Signal(vector_store.changed, current_plan.changed)
+        self._changed = Signal(vector_store.changed, vector_store.input_offered, current_plan.changed)
         self._admitted_changed = Signal()
         self._roster = context.roster
+        self._admitted_changed.subscribe(self._update_speculation)
         current_plan.changed.subscribe(self._forget_taken)
         context.roster_changed.subscribe(self._reroute_after_move)
         transfers.find_conflicts = self._find_conflicts
@@ -108,6 +117,8 @@ class Relay:
             for task in (*self._batching.values(), *(output.task for output in self._outputs)):
                 assert task is not None
                 task.cancel()
+            for group in list(self._speculative_outputs):
+                self._cancel_speculation(group)
             self._batching.clear()
             self._outputs.clear()
             self._changed.notify()
@@ -141,7 +152,9 @@ class Relay:
                 if group not in self._batching:
                     self._batching[group] = self._context.tasks.spawn(self._start_batch(group))
             self._admitted_changed.notify()
-            await self._changed.wait()
+            await self._changed.wait(
+                self._context.heartbeat_interval if self._speculative_outputs else math.inf
+            )
 
     def _is_valid(self, entry: Entry) -> bool:
         manifest = entry.manifest
@@ -151,8 +164,8 @@ class Relay:
     def _drop_invalid(self) -> None:
         """A batch is immutable, so one settled or taken update makes all of it useless."""
         invalid = {entry for entry in dict.fromkeys(self._admitted.values()) if not self._is_valid(entry)}
+        self._unsummable = set(filter(self._is_valid, self._unsummable))
         if invalid:
-            self._unsummable -= invalid
             self._admitted = {key: entry for key, entry in self._admitted.items() if entry not in invalid}
         for output in list(self._outputs):
             if (
@@ -208,48 +221,110 @@ class Relay:
         context, size = self._context, self._transfers.chunk_layout.vector_size
         context.messenger.prepare_calls(list_upload_hubs(context.roster, context.member.site, hubs, size))
 
-    async def _start_batch(self, group: Group) -> None:
-        def has_arrived(key: UpdateKey) -> bool:
-            return key in self._admitted or key in self._taken
+    def _has_arrived(self, key: UpdateKey) -> bool:
+        return key in self._admitted or key in self._taken
 
-        is_root = self._is_root(group)
+    def _is_admissible(self, entry: Entry) -> bool:
+        is_new = not entry.is_shard and self._admitted.keys().isdisjoint(entry.manifest.keys)
+        return is_new and self._is_valid(entry)
+
+    def _is_arriving(self, entry: Entry) -> bool:
+        """Return whether entry is an input that is about to be admitted."""
+        if not self._is_admissible(entry) or self._vector_store.is_own_update(entry):
+            return False
+        is_active = get_time() - entry.used_time < self._context.heartbeat_interval
+        return bool(entry.manifest.signatures) and (entry.is_complete or is_active)
+
+    def _is_idle(self, group: Group) -> bool:
+        """One batch of a group travels at a time, so that late updates share the next one."""
+        return all(output.is_delivered for output in self._outputs if output.group == group)
+
+    def _update_speculation(self) -> None:
+        # Of two inputs with a common key, the later one usually replaces the other.
+        arriving, keys = list[Entry](), set[UpdateKey]()
+        for entry in filter(self._is_arriving, reversed(self._vector_store.entries.values())):
+            if keys.isdisjoint(entry.manifest.keys):
+                arriving.append(entry)
+                keys.update(entry.manifest.keys)
+        for group, output in list(self._speculative_outputs.items()):
+            if not {*arriving, *self._list_waiting(group)}.issuperset(output.inputs):
+                self._cancel_speculation(group)
+        for group in dict.fromkeys(map(self._get_group, arriving)):
+            if not group[1] or not self._is_idle(group):
+                continue
+            is_root = self._is_root(group)
+            tree = self._routes.get_tree(group[0])
+            expected = set(tree.order if is_root else tree.list_senders()) - self._routes.get_skipped()
+            if not all((item, group[0]) in keys or self._has_arrived((item, group[0])) for item in expected):
+                continue
+            inputs = self._list_waiting(group) + [item for item in arriving if self._get_group(item) == group]
+            inputs, current = self._group_inputs(inputs)[0], self._speculative_outputs.get(group)
+            if not current or set(current.inputs) != set(inputs):
+                self._cancel_speculation(group)
+                self._speculative_outputs[group] = self._start_output(_Output(group, inputs, [], is_root))
+                self._prepare_upload_of_root(is_root)
+
+    def _cancel_speculation(self, group: Group) -> None:
+        if output := self._speculative_outputs.pop(group, None):
+            assert output.task is not None
+            output.task.cancel()
+
+    def _take_speculation(self, expected: _Output) -> _Output | None:
+        """Return the speculative output of the group if it can stand for expected, or else cancel it."""
+        output = self._speculative_outputs.get(expected.group)
+        is_running = output and output.task and not output.task.done()
+        if (
+            output
+            and is_running
+            and (set(output.inputs), output.is_root) == (set(expected.inputs), expected.is_root)
+        ):
+            return self._speculative_outputs.pop(expected.group)
+        self._cancel_speculation(expected.group)
+        return None
+
+    def _prepare_upload_of_root(self, is_root: bool) -> None:
         if is_root and (plan := self._current_plan.plan):
             self.prepare_upload(plan.hubs)
+
+    async def _start_batch(self, group: Group) -> None:
+        is_root = self._is_root(group)
+        self._prepare_upload_of_root(is_root)
         if group[1]:
             with self._progress.count_as_progress(group[0]):
                 await self._batch_barrier.wait_for_senders(
-                    group[0], is_root, has_arrived, self._admitted_changed
+                    group[0], is_root, self._has_arrived, self._admitted_changed
                 )
         if is_root:
             await self._wait_for_arriving_inputs(group)
-        # One batch of a group travels at a time, so that late updates share the next one.
-        await self._admitted_changed.wait_until(
-            lambda: all(output.is_delivered for output in self._outputs if output.group == group)
-        )
+        await self._admitted_changed.wait_until(lambda: self._is_idle(group))
         del self._batching[group]
         earlier: list[_Output] = []
         for selected in self._group_inputs(self._list_waiting(group)):
-            output = _Output(group, selected, list(earlier))
+            output = _Output(group, selected, list(earlier), is_root)
+            output = self._take_speculation(output) or self._start_output(output)
             self._outputs.append(output)
-            output.task = self._context.tasks.spawn(self._run_output(output, is_root))
             earlier.append(output)
+            if is_root:
+                log_milestone(Milestone.BATCH_STARTED, group[0] + 1)
         self._changed.notify()
+
+    def _start_output(self, output: _Output) -> _Output:
+        output.task = self._context.tasks.spawn(self._run_output(output))
+        return output
 
     async def _wait_for_arriving_inputs(self, group: Group) -> None:
         """An input that misses the batch needs a further upload, for which the round stays open."""
         context = self._context
         deadline = get_time() + min(self._transfers.estimate_wan_seconds(), context.settings.progress_window)
 
-        def is_arriving(entry: Entry) -> bool:
-            if entry.kind == VectorKind.SHARD or self._get_group(entry) != group:
-                return False
-            if not self._admitted.keys().isdisjoint(entry.manifest.keys) or not self._is_valid(entry):
+        def is_expected(entry: Entry) -> bool:
+            if self._get_group(entry) != group or not self._is_admissible(entry):
                 return False
             if self._vector_store.is_own_update(entry):  # It returns from its second replica.
                 return bool(self._batch_barrier.get_contribution(group[0]))
-            return not entry.is_complete and get_time() - entry.used_time < context.heartbeat_interval
+            return self._is_arriving(entry)
 
-        while get_time() < deadline and any(map(is_arriving, self._vector_store.entries.values())):
+        while get_time() < deadline and any(map(is_expected, self._vector_store.entries.values())):
             await self._admitted_changed.wait(min(deadline - get_time(), context.heartbeat_interval / 4))
 
     def _group_inputs(self, inputs: list[Entry]) -> list[list[Entry]]:
@@ -261,9 +336,9 @@ class Relay:
         groups = group_inputs(self._context.ledger, manifests, self._vector_store.layout, alone)
         return [[inputs[index] for index in indexes] for indexes in groups]
 
-    async def _run_output(self, output: _Output, is_root: bool) -> None:
+    async def _run_output(self, output: _Output) -> None:
         def log_progress(milestone: Milestone) -> None:
-            if is_root:
+            if output.is_root:
                 log_milestone(milestone, output.group[0] + 1, self._transfers.get_size(vector))
 
         def on_delivered() -> None:
@@ -272,16 +347,24 @@ class Relay:
                 log_progress(Milestone.BATCH_UPLOADED)
                 self._changed.notify()
 
-        vector = WeightedSum.from_entries(output.inputs)
-        log_progress(Milestone.BATCH_STARTED)
-        try:
-            if not await self._cross_checker.check_batch(vector, lambda: self._list_checking_peers(output)):
+        async def verify_sum(unrounded: WeightedSum) -> None:
+            await self._admitted_changed.wait_until(lambda: output in self._outputs)
+            if not await self._cross_checker.check_batch(
+                unrounded, lambda: self._list_checking_peers(output)
+            ):
                 raise WrongSumError("other peers compute another manifest from its inputs")
-            step_ratio = self._choose_step_ratio(output, is_root)
+
+        async def encode_vector() -> list[UpdateKey]:
+            """Return no conflicts."""
             with self._progress.count_as_progress(output.group[0]):
-                vector = await vector.encode(self._vector_store, step_ratio)
+                await vector.encode(self._vector_store, verify_sum)
             log_progress(Milestone.BATCH_ENCODED)
-            conflicts = await self._send(vector, output, is_root, on_delivered)
+            return await asyncio.get_running_loop().create_future()  # type: ignore[no-any-return]
+
+        vector = WeightedSum.from_entries(output.inputs)
+        vector.open_stream(self._choose_step_ratio(output, output.is_root))
+        try:
+            conflicts = await run_until_first(encode_vector(), self._send(vector, output, on_delivered))
             self._update_separated()
             self._taken.update(key for key in conflicts if not self._is_separated_from(key, vector.manifest))
         except WrongSumError:
@@ -311,16 +394,22 @@ class Relay:
         return [*senders[:2], *(plan.hubs if plan else ()), *senders, *self._context.site_peer_ids]
 
     async def _send(
-        self, vector: WeightedSum, output: _Output, is_root: bool, on_delivered: Callable[[], None]
+        self, vector: WeightedSum, output: _Output, on_delivered: Callable[[], None]
     ) -> list[UpdateKey]:
-        group, relayed = output.group, None if is_root and vector.rounded_chunks else vector
+        await vector.wait_for_chunk(0)
+        group, is_root = output.group, output.is_root
+        relayed = None if is_root and vector.step_ratio else vector
 
         async def encode_for_relay() -> WeightedSum:
             """The site's root rounds what it receives, and two roundings with its step would exceed the error limit."""
             nonlocal relayed
-            relayed = relayed or await WeightedSum.from_entries(output.inputs).encode(
-                self._vector_store, self._choose_step_ratio(output, is_root=False)
-            )
+            if is_root:
+                await vector.wait_until_final()
+            if relayed is None:
+                finer = WeightedSum.from_entries(output.inputs)
+                finer.open_stream(self._choose_step_ratio(output, is_root=False))
+                await finer.encode(self._vector_store)
+                relayed = finer
             return relayed
 
         if is_root and output.after:

@@ -205,7 +205,9 @@ class ReplicaClient:
 
         async def copy_to_backup() -> tuple[int, list[UpdateKey]] | None:
             """Return None once the backup is projected to finish first."""
-            while not needs_backup():
+            await vector.wait_until_final()
+            # The rate of a stream says nothing about replica while its window includes a wait for inputs.
+            while get_time() < vector.final_time + context.settings.progress_window or not needs_backup():
                 await asyncio.sleep(context.heartbeat_interval / 4)
             # The requests to replica fill the window of link.
             backup = self._create_progress()

@@ -4,6 +4,7 @@ import asyncio
 import math
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
 from contextlib import contextmanager, nullcontext, suppress
+from dataclasses import dataclass
 from typing import Any, NoReturn
 from weakref import WeakKeyDictionary, WeakSet
 
@@ -11,7 +12,8 @@ import msgspec
 
 from hubfleet.aggregation.authorship import verify_signatures
 from hubfleet.aggregation.manifest import Manifest
-from hubfleet.aggregation.progress import HUNG_COUNT, RelayProgress
+from hubfleet.aggregation.manifest_patch import ManifestPatch, apply_patch, create_patch, strip_chunks
+from hubfleet.aggregation.progress import HUNG_COUNT, BusyTimer, RelayProgress
 from hubfleet.aggregation.site_tree import FAN_IN
 from hubfleet.aggregation.vector_store import Entry, VectorKind, VectorStore
 from hubfleet.aggregation.weighted_sum import WeightedSum
@@ -41,6 +43,10 @@ class Offer(Message, frozen=True):
     branch_id: bytes | None = None
     """The sender's Ledger.find_branch_id of the base round. A shard has none, since its plan shows the branch."""
     is_sender_drained: bool = False
+    stream_id: bytes = b""
+    """See WeightedSum.stream_id. Empty for an update."""
+    patch: ManifestPatch | None = None
+    """If set, manifest is provisional, and a patch in a later WriteBlocks makes it final."""
 
 
 class RemovalOffer(Offer, frozen=True):
@@ -61,9 +67,28 @@ class WriteBlocks(Message, frozen=True):
     """Blocks of an offered vector, from first_block on, as the payload. Answered with whether it is complete."""
 
     manifest_id: bytes
+    """The stream id, if the offered manifest was provisional."""
     kind: VectorKind
     first_block: int
     block_count: int
+    """Can be 0 with a patch."""
+    patch: ManifestPatch | None = None
+
+
+@dataclass
+class _Session:
+    """The state of a vector on a target that has answered its offer."""
+
+    reply: OfferReply
+    manifest_id: bytes
+    """See WriteBlocks.manifest_id."""
+    described_count: int | None
+    """The number of chunks whose patches the target has confirmed, or None if it has the final manifest."""
+
+    def confirm_patch(self, patch: ManifestPatch | None) -> None:
+        if patch and self.described_count is not None:
+            count = max(self.described_count, patch.chunks.stop)
+            self.described_count = None if patch.final_digest else count
 
 
 class Transfers:
@@ -95,6 +120,8 @@ class Transfers:
         """For each update whose copy to another site is unfinished, the block that each target has reached."""
         self.sent_byte_count = 0
         """The payload that other sites have confirmed."""
+        self.upload_timer = BusyTimer()
+        """Runs while chunks of a shard are read or in flight."""
         self._timely_time = self._slow_end_round = -math.inf
         self._context = context
         self._vector_store = vector_store
@@ -173,18 +200,20 @@ class Transfers:
         """Return once target has stored vector, or with the keys for which it declines a batch. Raises OSError."""
         missing = set(self.chunk_layout.chunks)
 
-        def confirm_chunks(chunks: range) -> None:
+        def confirm_chunks(chunks: Iterable[int]) -> None:
             missing.difference_update(chunks)
             progress.set_remaining_count(len(missing), get_time())
 
-        reply = await self._send_offer(vector, target, kind, may_forward)
-        if not (reply.is_complete or reply.conflicts):
+        await vector.wait_for_chunk(0)
+        session = await self._send_offer(vector, target, kind, may_forward)
+        reply = session.reply
+        if not ((reply.is_complete and session.described_count is None) or reply.conflicts):
             chunks = [*self.chunk_layout.chunks]
             if reply.present_blocks:
-                missing.intersection_update(self._list_missing_chunks(vector, reply, chunks))
+                missing.intersection_update(self._list_missing_chunks(vector, session, chunks))
                 progress.skip_chunks(len(chunks) - len(missing))
             if not await self._send_chunks(
-                vector, target, kind, chunks, confirm_chunks, reply, pacer, may_forward
+                vector, target, kind, chunks, confirm_chunks, session, pacer, may_forward
             ):
                 raise RefusedError(f"peer {target} lost blocks that it had received")
         if kind == VectorKind.UPDATE:
@@ -200,10 +229,12 @@ class Transfers:
     ) -> None:
         """Return once target holds chunks of a site's batch. Raises OSError.
 
-        on_change receives chunks, and whether target has them. It may have lost some that it had confirmed.
+        on_change receives chunks, and whether target has them under the final manifest. It may have lost some that it
+        had confirmed.
         """
-        reply = await self._send_offer(vector, target, VectorKind.SHARD, may_forward=True)
-        missing = self._list_missing_chunks(vector, reply, chunks)
+        await vector.wait_for_chunk(chunks[0] if chunks else 0)
+        session = await self._send_offer(vector, target, VectorKind.SHARD, may_forward=True)
+        missing = self._list_missing_chunks(vector, session, chunks)
         on_change(missing, False)
         on_change(set(chunks).difference(missing), True)
         link = self._context.transfer_engine.get_uplink(target)
@@ -213,18 +244,19 @@ class Transfers:
             VectorKind.SHARD,
             missing,
             lambda run: on_change(run, True),
-            reply,
+            session,
             link,
             may_forward=True,
         )
 
-    def _list_missing_chunks(self, vector: WeightedSum, reply: OfferReply, chunks: list[int]) -> list[int]:
-        chunk_layout = self.chunk_layout.with_sizes(vector.manifest.chunk_sizes)
-        absent = 0 if reply.is_complete else ~decode_bitmap(reply.present_blocks)
+    def _list_missing_chunks(self, vector: WeightedSum, session: _Session, chunks: list[int]) -> list[int]:
+        if session.described_count is not None:
+            return list(chunks)
+        absent = 0 if session.reply.is_complete else ~decode_bitmap(session.reply.present_blocks)
         return [
             index
             for index in chunks
-            if absent & make_bitmap(chunk_layout.get_blocks(range(index, index + 1)))
+            if absent & make_bitmap(vector.chunk_layout.get_blocks(range(index, index + 1)))
         ]
 
     async def _send_chunks(
@@ -233,21 +265,33 @@ class Transfers:
         target: int,
         kind: VectorKind,
         chunks: list[int],
-        on_confirmed: Callable[[range], None],
-        reply: OfferReply,
+        on_confirmed: Callable[[Iterable[int]], None],
+        session: _Session,
         pacer: Pacer,
         may_forward: bool,
     ) -> bool:
-        """Send the blocks of chunks that reply lacks. Return whether target has then stored the whole vector."""
-        context, manifest, engine = self._context, vector.manifest, self._context.transfer_engine
-        chunk_layout = self.chunk_layout.with_sizes(manifest.chunk_sizes)
-        present = decode_bitmap(reply.present_blocks)
-        if present.bit_count() == len(chunk_layout.blocks):
+        """Send the blocks of chunks that target lacks, and the rest of the manifest, as vector provides them.
+
+        Return whether target has then stored the whole vector. on_confirmed waits for target's final manifest.
+        """
+        context, engine = self._context, self._context.transfer_engine
+        present = -1 if session.reply.is_complete else decode_bitmap(session.reply.present_blocks)
+        if vector.is_final and present.bit_count() == len(vector.chunk_layout.blocks):
             present >>= 1  # The response to the last block waits until target has stored the vector.
 
-        order = manifest.base_round  # The oldest vector goes first.
+        base_round = order = vector.manifest.base_round  # The oldest vector goes first.
+        sent_chunks: list[int] = []
+
+        def create_request(blocks: range, chunk_count: int) -> WriteBlocks:
+            """chunk_count is the number of chunks that target must know for blocks."""
+            patch, first_chunk = None, session.described_count
+            if first_chunk is not None and (vector.is_final or first_chunk < chunk_count):
+                codec = self._vector_store.codec
+                patch = create_patch(codec, vector.manifest, first_chunk, vector.described_count)
+            return WriteBlocks(session.manifest_id, kind, blocks.start, len(blocks), patch)
 
         async def send_run(run_chunks: range) -> bool:
+            chunk_layout = vector.chunk_layout
             is_stored, data, run = False, None, chunk_layout.get_blocks(run_chunks)
             for blocks in chunk_layout.split_blocks(run, pacer.request_bytes):
                 if all(has_bit(present, index) for index in blocks):
@@ -255,61 +299,80 @@ class Transfers:
                 data = data or memoryview(await vector.read_chunks(self._vector_store, run_chunks))
                 start = chunk_layout.get_offset(blocks) - chunk_layout.get_offset(run)
                 payload = data[start : start + chunk_layout.get_size(blocks)]
-                request = WriteBlocks(manifest.id, kind, blocks.start, len(blocks))
+                request = create_request(blocks, run_chunks.stop)
                 is_stored |= await engine.send_payload(
                     pacer, target, request, bool, payload, may_forward=may_forward, order=order
                 )
+                session.confirm_patch(request.patch)
                 self.sent_byte_count += 0 if context.is_in_site(target) else len(payload)
                 if kind == VectorKind.UPDATE:
                     self.copy_progress_times[entry := vector.terms[0][1]] = get_time()
                     if not context.is_in_site(target):
                         self.partial_copies.setdefault(entry, {})[target] = blocks.stop
                 else:
-                    self.progress.note_progress(manifest.base_round)
+                    self.progress.note_progress(base_round)
             return is_stored
 
         async def run_worker() -> bool:
             is_stored = False
-            while chunks:
-                run = chunk_layout.pop_chunks(chunks, pacer.request_bytes)
-                is_stored |= await send_run(run)
-                on_confirmed(run)
+            while (
+                await vector.changed.wait_until(lambda: not chunks or vector.has_chunk(chunks[0])) and chunks
+            ):
+                run = vector.chunk_layout.pop_chunks(chunks, pacer.request_bytes, vector.described_count)
+                with self.upload_timer.count_as_busy() if kind == VectorKind.SHARD else nullcontext():
+                    is_stored |= await send_run(run)
+                sent_chunks.extend(run)
+                if session.described_count is None:
+                    on_confirmed(sent_chunks)
+                    sent_chunks.clear()
             return is_stored
 
         # The shards of a batch share the workers, so that a frozen hub cannot fill the window.
         worker_count = LAN_WORKER_COUNT if context.is_in_site(target) else WAN_WORKER_COUNT
-        worker_count = math.ceil(worker_count * len(chunks) / len(chunk_layout.chunks))
+        worker_count = math.ceil(worker_count * len(chunks) / len(self.chunk_layout.chunks))
         with nullcontext() if context.is_in_site(target) or not chunks else self._monitor_uplink():
-            return any(await run_concurrently([run_worker() for _ in range(worker_count)]))
+            is_stored = any(await run_concurrently([run_worker() for _ in range(worker_count)]))
+        if session.described_count is not None:
+            await vector.wait_until_final()
+            request = create_request(range(0), 0)
+            is_stored, _ = await context.messenger.call(target, request, bool, may_forward=may_forward)
+            on_confirmed(sent_chunks)
+        return is_stored
 
     async def _send_offer(
         self, vector: WeightedSum, target: int, kind: VectorKind, may_forward: bool
-    ) -> OfferReply:
+    ) -> _Session:
         """An offer is repeated every heartbeat, so its signatures, and an update's checksum, travel only once."""
         self._check_branch()
         is_shard = kind == VectorKind.SHARD
         branch_id = None if is_shard else await self._get_branch_id(vector.manifest.base_round)
-        manifest = vector.manifest
+        manifest, described_count, patch = vector.manifest, vector.described_count, None
+        if described_count is not None:
+            patch = create_patch(self._vector_store.codec, manifest, 0, described_count)
+            manifest = strip_chunks(manifest, keeps_variances=not is_shard)
+        manifest_id = vector.stream_id if patch else manifest.id
 
-        async def offer_manifest(manifest: Manifest) -> OfferReply:
+        async def offer_manifest(manifest: Manifest) -> _Session:
             offer_type = RemovalOffer if vector.is_for_removal else Offer
-            offer = offer_type(manifest, kind, self._is_fenced(), branch_id, self.is_drained())
+            offer = offer_type(
+                manifest, kind, self._is_fenced(), branch_id, self.is_drained(), vector.stream_id, patch
+            )
             reply, _ = await self._context.messenger.call(target, offer, OfferReply, may_forward=may_forward)
             self.progress.replica_counts[manifest.base_round][target] = reply.progress_count
             if reply.site_upload and self._context.is_in_site(target):
                 self.record_site_upload(*reply.site_upload)
-            return reply
+            return _Session(reply, manifest_id, described_count)
 
         unsigned = msgspec.structs.replace(manifest, signatures=())
         if is_shard:  # The coordinator verifies the signatures.
             return await offer_manifest(unsigned)
         if self._signed_targets.get(vector) == target:
-            checksum = manifest.checksum if manifest.is_derived else None
+            checksum = manifest.checksum if manifest.is_derived or patch else None
             with suppress(RefusedError):  # target may have lost the entry.
                 return await offer_manifest(msgspec.structs.replace(unsigned, checksum=checksum))
-        reply = await offer_manifest(manifest)
+        session = await offer_manifest(manifest)
         self._signed_targets[vector] = target
-        return reply
+        return session
 
     def _check_branch(self) -> None:
         """Rule S11: on another branch, the same base round is another model."""
@@ -337,12 +400,11 @@ class Transfers:
             raise RefusedError(DISK_ERROR_REASON)
         if not is_shard and self._context.faults.is_quarantined():
             raise RefusedError("this peer has just computed or read wrongly")
-        if offer.kind == VectorKind.BATCH and (conflicts := self.find_conflicts(offer.manifest)):
+        manifest, described_count, known = self._resolve_offer(offer)
+        if offer.kind == VectorKind.BATCH and (conflicts := self.find_conflicts(manifest)):
             return OfferReply(False, conflicts=tuple(conflicts)), b""
         if not self._vector_store.is_open(offer.manifest):
             raise RefusedError(SETTLED_REASON)
-        manifest = offer.manifest
-        known = self._vector_store.get_entry(manifest, offer.kind)
         # A restart clears _removal_copies, so on a leaving peer any loaded update may be one.
         is_new_update = offer.kind == VectorKind.UPDATE and (
             not known or known in self._removal_copies or (known.is_loaded and self.is_leaving())
@@ -369,7 +431,7 @@ class Transfers:
                 self._vector_store.changed.notify()
         if not known and not self._vector_store.calculator.is_well_formed(manifest.checksum):
             raise RefusedError("the batch has no valid checksum")
-        entry = self._vector_store.open_entry(manifest, offer.kind)
+        entry = self._vector_store.open_entry(manifest, offer.kind, offer.stream_id, described_count)
         entry.other_replica = sender
         if is_new_update and self.is_leaving():
             self._removal_copies.add(entry)
@@ -381,6 +443,28 @@ class Transfers:
             count = HUNG_COUNT if is_hung else self.progress.read_count(manifest.base_round)
             return OfferReply(True, progress_count=count, site_upload=self.site_upload), b""
         return OfferReply(False, encode_bitmap(make_bitmap(list(entry.digests)))), b""
+
+    def _resolve_offer(self, offer: Offer) -> tuple[Manifest, int | None, Entry | None]:
+        """Return the manifest of offer, its Entry.described_count, and its entry if there is one. Raises RefusedError.
+
+        Two peers can encode one stream differently. Then a final manifest gets an entry of its own.
+        """
+        store, manifest, patch = self._vector_store, offer.manifest, offer.patch
+        if offer.kind == VectorKind.UPDATE and (patch or offer.stream_id):
+            raise RefusedError("an offer of an update has a stream_id or a patch")
+        if patch:
+            if not offer.stream_id or patch.final_digest:
+                raise RefusedError("a provisional offer has no stream_id, or has a final_digest")
+            if not (stream := store.find_stream(offer.stream_id, offer.kind)):
+                return *apply_patch(store.codec, manifest, 0, patch), None
+            store.patch_entry(stream, patch)
+            signed = msgspec.structs.replace(stream.manifest, signatures=manifest.signatures)
+            return signed, stream.described_count, stream
+        is_new = not store.get_entry(manifest, offer.kind)
+        if is_new and manifest.checksum and (stream := store.find_stream(offer.stream_id, offer.kind)):
+            with suppress(RefusedError):
+                store.patch_entry(stream, create_patch(store.codec, manifest, 0, None))
+        return manifest, None, store.get_entry(manifest, offer.kind)
 
     async def _throttle_site_senders(self) -> None:
         """After a restart, a whole site may send to one peer, and leave its download no share of the LAN port.
@@ -396,12 +480,17 @@ class Transfers:
     async def _serve_blocks(self, sender: int, request: WriteBlocks, payload: Buffer) -> Reply:
         if request.kind != VectorKind.SHARD and self._context.is_in_site(sender):
             await self._throttle_site_senders()
-        entry = self._vector_store.entries.get((request.manifest_id, request.kind))
-        if entry is None:
+        key = request.manifest_id, request.kind
+        if (entry := self._vector_store.entries.get(key) or self._vector_store.find_stream(*key)) is None:
             raise RefusedError("the vector was not offered")
+        if request.patch and entry.stream_id:
+            self._vector_store.patch_entry(entry, request.patch)
+            if not request.block_count:
+                return entry.is_complete, b""
         blocks = range(request.first_block, request.first_block + request.block_count)
         chunk_layout = entry.chunk_layout
-        is_inside = 0 <= blocks.start < blocks.stop <= len(chunk_layout.blocks)
+        described_blocks = chunk_layout.get_blocks(chunk_layout.chunks[: entry.described_count])
+        is_inside = 0 <= blocks.start < blocks.stop <= described_blocks.stop
         if not is_inside or chunk_layout.get_size(blocks) > MAX_REQUEST_BYTES:
             raise RefusedError("the payload does not fit the vector")
         if len(payload) != chunk_layout.get_size(blocks):

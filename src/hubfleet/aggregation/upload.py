@@ -76,6 +76,8 @@ class Upload:
         """Those whose latest request has failed."""
         self._is_link_bound = False
         """Whether the duration of the upload measures the uplink: no shard owner has failed or left it idle."""
+        self._idle_seconds = 0.0
+        """How long the current placement has left the uplink idle, waiting for the chunks of vector."""
         self._last_submission: tuple[Submit, int, float] | None = None
         """With its round, and the time at which the shard owners had confirmed every chunk."""
         self._changed = Signal()
@@ -101,7 +103,6 @@ class Upload:
 
     async def _submit_under_each_plan(self, on_delivered: Callable[[], None]) -> list[UpdateKey]:
         current_plan, transfers = self._current_plan, self._transfers
-        manifest = self._vector.manifest
         first_round: int | None = None
         while True:
             await current_plan.changed.wait_until(
@@ -115,12 +116,15 @@ class Upload:
                     self._report_progress(),
                     self._renew_shards(),
                     self._resubmit_early(),
+                    self._measure_idle_time(),
                 )
             finally:
                 for task, _ in self._senders.values():
                     task.cancel()
                 self._senders.clear()
-            request = Submit(plan.id, manifest, encode_shard_map(self._shard_owners), get_time() - start_time)
+            assert self._vector.is_final, "a chunk is confirmed only under the final manifest"
+            manifest, seconds = self._vector.manifest, get_time() - start_time - self._idle_seconds
+            request = Submit(plan.id, manifest, encode_shard_map(self._shard_owners), seconds)
             first_round = first_round or plan.round
             if plan.round > first_round:  # One missed close is ordinary, and needs no duplicate submission.
                 self._last_submission = request, plan.round, get_time()
@@ -130,6 +134,14 @@ class Upload:
                     self._submit(plan, request), self._wait_for_change(plan)
                 ):
                     return conflicts
+
+    async def _measure_idle_time(self) -> NoReturn:
+        timer = self._transfers.upload_timer
+        start_seconds = timer.get_idle_seconds()
+        await self._vector.wait_until_final()
+        self._idle_seconds = timer.get_idle_seconds() - start_seconds
+        while True:
+            await self._vector.changed.wait()
 
     async def _resubmit_early(self) -> NoReturn:
         """Submit a recently confirmed shard map to each new round, while its shard owners confirm it again.
@@ -186,6 +198,7 @@ class Upload:
 
     async def _renew_shards(self) -> NoReturn:
         """Its owner deletes a shard that is not offered for a commit interval, and another shard can take longer."""
+        await self._vector.wait_until_final()
         while True:
             await asyncio.sleep(COMMIT_INTERVAL_SECONDS / 4)
             for owner in dict.fromkeys(self._shard_owners):
@@ -226,7 +239,7 @@ class Upload:
         remote_count = sum(not context.is_in_site(owner) for owner in self._shard_owners)
         if self._is_link_bound and remote_count:
             self._transfers.measured_wan_seconds = seconds = (
-                (get_time() - start_time) * len(chunks) / remote_count
+                (get_time() - start_time - self._idle_seconds) * len(chunks) / remote_count
             )
             self._transfers.record_site_upload(self._vector.manifest.base_round, seconds)
         return plan
@@ -277,7 +290,8 @@ class Upload:
                 owner in self._failing_owners and owner not in plan.hubs
             ):  # No plan excludes it before the submission.
                 timeout = context.settings.progress_window
-            if progress.remaining_count and now - progress.start_time > self._deadline_factor * timeout:
+            start_time = max(progress.start_time, self._vector.final_time)
+            if progress.remaining_count and now - start_time > self._deadline_factor * timeout:
                 overdue_owners.append(owner)
         return overdue_owners
 

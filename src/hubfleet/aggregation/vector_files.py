@@ -80,6 +80,10 @@ class Entry:
     kind: VectorKind
     path: str
     chunk_layout: ChunkLayout
+    stream_id: bytes = b""
+    """See WeightedSum.stream_id."""
+    described_count: int | None = None
+    """The number of chunks that a provisional manifest describes, or None if it is final. See manifest_patch.py."""
     digests: dict[int, bytes] = field(default_factory=dict)
     """The digest of each block that is in the file."""
     verified_chunks: set[int] = field(default_factory=set)
@@ -98,7 +102,8 @@ class Entry:
 
     @property
     def key(self) -> tuple[bytes, VectorKind]:
-        return self.manifest.id, self.kind
+        """No manifest id finds a provisional entry, although it is the stream id of a forwarded update."""
+        return self.manifest.id if self.described_count is None else b"stream " + self.stream_id, self.kind
 
     @property
     def is_shard(self) -> bool:
@@ -114,7 +119,7 @@ class Entry:
 
     @property
     def has_all_chunks(self) -> bool:
-        return len(self.verified_chunks) == len(self.chunk_layout.chunks)
+        return self.described_count is None and len(self.verified_chunks) == len(self.chunk_layout.chunks)
 
     @property
     def update_id(self) -> str:

@@ -20,6 +20,7 @@ from typing import Any
 
 from hubfleet.aggregation.encoding import VectorCodec, WrongSumError
 from hubfleet.aggregation.manifest import Manifest
+from hubfleet.aggregation.manifest_patch import MISMATCH_REASON, ManifestPatch, apply_patch
 from hubfleet.aggregation.running_sum import RunningSum
 from hubfleet.aggregation.vector_files import (
     CHECKSUM_ERROR_REASON,
@@ -51,6 +52,7 @@ from hubfleet.storage.durable import (
     suppress_read_only,
 )
 from hubfleet.store.round_store import compute_disk_timeout
+from hubfleet.transport.channel import RefusedError
 
 __all__ = ["CHECKSUM_ERROR_REASON", "UPDATE_DIRECTORY", "Entry", "VectorKind", "VectorStore"]
 
@@ -81,6 +83,10 @@ class VectorStore:
         """The ids of the updates whose keys are closed and that may have expired, whose files stay until
         release_closed. The value is the latest round after which each is known to have been open."""
         self.changed = Signal()
+        self.input_offered = Signal()
+        """Notified at each offer of an incomplete update or batch of another peer."""
+        self.input_changed = Signal(self.changed)
+        """Also notified at each write to an update or a batch."""
         self._unloaded_names: dict[str, bool] = {}
         """The files of open updates that are no entries, since they could not be read or looked damaged.
         The value says that the latest load found wrong content, or no file."""
@@ -230,17 +236,45 @@ class VectorStore:
         entry = self.entries.get((manifest.id, kind))
         return entry or (self.find_update(manifest.updates[0].id) if kind == VectorKind.UPDATE else None)
 
-    def open_entry(self, manifest: Manifest, kind: VectorKind) -> Entry:
+    def find_stream(self, stream_id: bytes, kind: VectorKind) -> Entry | None:
+        """Return the first entry of a stream, whether its manifest is provisional or final."""
+        entries = self.entries.values() if stream_id else ()
+        return next((item for item in entries if item.stream_id == stream_id and item.kind == kind), None)
+
+    def patch_entry(self, entry: Entry, patch: ManifestPatch) -> None:
+        """Raises RefusedError. A write in progress is unaffected, since its chunks are already described."""
+        manifest, described_count = apply_patch(self.codec, entry.manifest, entry.described_count, patch)
+        if described_count == entry.described_count:
+            return
+        if described_count is None:
+            if self.get_entry(manifest, entry.kind):
+                raise RefusedError(MISMATCH_REASON)
+            self.entries[manifest.id, entry.kind] = self.entries.pop(entry.key)
+        entry.manifest, entry.described_count, entry.used_time = manifest, described_count, get_time()
+        entry.chunk_layout = self.chunk_layout.with_sizes(manifest.chunk_sizes)
+        if entry.has_all_chunks:
+            entry.state = EntryState.COMPLETE
+            self.changed.notify()
+
+    def open_entry(
+        self, manifest: Manifest, kind: VectorKind, stream_id: bytes = b"", described_count: int | None = None
+    ) -> Entry:
         """Return the entry for manifest, empty if it is new. Raises RefusedError for invalid chunk sizes."""
-        if (entry := self.get_entry(manifest, kind)) is None:
+        is_final = described_count is None
+        if (
+            entry := self.get_entry(manifest, kind) if is_final else self.find_stream(stream_id, kind)
+        ) is None:
             chunk_layout = self.chunk_layout.with_sizes(manifest.chunk_sizes)
             if kind == VectorKind.UPDATE:
                 self._remove_incomplete(manifest)
             self._file_count += 1
             directory = UPDATE_DIRECTORY if kind == VectorKind.UPDATE else SCRATCH_DIRECTORY
-            entry = Entry(manifest, kind, f"{directory}/{self._file_count}{TEMPORARY_SUFFIX}", chunk_layout)
+            path = f"{directory}/{self._file_count}{TEMPORARY_SUFFIX}"
+            entry = Entry(manifest, kind, path, chunk_layout, stream_id, described_count)
             self.entries[entry.key] = entry
         entry.used_time = get_time()
+        if not (entry.is_complete or entry.is_shard or self.is_own_update(entry)):
+            self.input_offered.notify()
         return entry
 
     def is_own_update(self, entry: Entry) -> bool:
@@ -307,6 +341,8 @@ class VectorStore:
             try:
                 await self.run_on_disk(write_blocks, None if is_own_update else queue)
                 entry.used_time = get_time()
+                if not entry.is_shard:
+                    self.input_changed.notify()
                 if is_update and not self.contains(entry):  # With its final name, the file would stay.
                     return None
                 if entry.has_all_chunks:
@@ -437,7 +473,9 @@ class VectorStore:
         """A removed entry cannot be subtracted."""
         return bool(running_sum.terms) and all(map(self.contains, list(running_sum.terms)))
 
-    async def read_entries(self, consume: Callable[[Callable[[Entry, range], bytes]], ResultT]) -> ResultT:
+    async def read_entries(
+        self, consume: Callable[[Callable[[Entry, range], bytes]], ResultT], queue: BulkQueue | None = None
+    ) -> ResultT:
         """Return consume(a function that reads encoded chunks), computed in a thread. Raises OSError or WrongSumError.
 
         A damaged entry is removed.
@@ -451,7 +489,7 @@ class VectorStore:
             return data
 
         try:
-            return await self.run_on_disk(lambda: consume(read_chunks))
+            return await self.run_on_disk(lambda: consume(read_chunks), queue)
         except (WrongSumError, RoundingError, CorruptChunkError) as error:  # Each chunk was decoded before.
             self._context.faults.report_own_fault(error)
             raise WrongSumError(str(error)) from error

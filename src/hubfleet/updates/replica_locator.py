@@ -132,7 +132,7 @@ class ReplicaLocator:
         return make_bitmap(
             index
             for entry in self._vector_store.entries.values()
-            if entry.is_shard and key in entry.manifest.keys
+            if entry.is_shard and entry.described_count is None and key in entry.manifest.keys
             for index in entry.chunk_layout.chunks
             if all(block in entry.digests for block in entry.chunk_layout.get_blocks(range(index, index + 1)))
         )
