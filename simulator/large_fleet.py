@@ -11,7 +11,7 @@ from functools import lru_cache
 from typing import Any, Self, TextIO
 from unittest import mock
 
-from hubfleet.aggregation import manifest, transfer
+from hubfleet.aggregation import manifest, transfer, weighted_sum
 from hubfleet.archive.placement import ReplicaPlacement
 from hubfleet.coordinator import round_timing
 from hubfleet.ledger import ranking
@@ -42,6 +42,7 @@ _SCALED_CONSTANTS = {
     ),
     round_timing: ("DEGRADED_BYTES_PER_SECOND",),
     transfer: ("LAN_BYTES_PER_SECOND",),
+    weighted_sum: ("MIN_SEGMENT_BYTES", "MAX_SEGMENT_BYTES"),
 }
 
 

@@ -5,11 +5,14 @@ import random
 import time
 import traceback
 from collections.abc import Callable, Collection
+from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass, replace
 from typing import TextIO
+from unittest import mock
 
 import msgspec
 
+from hubfleet.aggregation import weighted_sum
 from simulator.checkers.p5_progress import MAX_COMMIT_GAP_SECONDS
 from simulator.config import FleetConfig, add_nat, add_spares, add_timed_training, generate_config
 from simulator.faults.absences import MAX_ABSENT_ROUND_COUNT, leave_with_updates
@@ -78,6 +81,9 @@ NAT_PROBABILITY = 0.5
 FIRST_UPGRADE_SEED = 1_700_000_000
 """Lower seeds lack `hubfleet upgrade`."""
 UPGRADE_PROBABILITY = 0.5
+FIRST_STREAMING_SEED = 1_800_000_000
+"""In lower seeds, a batch has one segment, so its manifest is never provisional."""
+STREAMING_PROBABILITY = 0.7
 DENSE_TENSOR_PROBABILITY = 0.7
 
 
@@ -141,7 +147,7 @@ def run_seed(
         config = replace(config, settings=settings)
     maintenance_rng = random.Random(f"{seed}/maintenance")
     has_maintenance = bool(config.spare_site_indexes) and maintenance_rng.random() < maintenance_probability
-    with Simulation(config, seed, timeline, has_peer_logs) as simulation:
+    with _draw_segment_size(seed), Simulation(config, seed, timeline, has_peer_logs) as simulation:
         simulation.write_line("scenario", str(config))
         if (rng := simulation.create_rng("faulty host")).random() < 0.3:
             simulation.workload.faulty_host = rng.choice(simulation.hosts)
@@ -203,7 +209,7 @@ def _run_recovery_seed(
 ) -> SeedResult:
     start_time, config = time.process_time(), generate_recovery_config(random.Random(f"{seed}/config"))
     config = _draw_nat(seed, _draw_precision(seed, config, fault_names))
-    with Simulation(config, seed, timeline, has_peer_logs) as simulation:
+    with _draw_segment_size(seed), Simulation(config, seed, timeline, has_peer_logs) as simulation:
         simulation.write_line("scenario", str(config))
         run = RecoveryRun(simulation, fault_names)
         run.injectors += _create_upgrade_injectors(seed, simulation, None, fault_names)
@@ -265,6 +271,12 @@ def _draw_precision(seed: int, config: FleetConfig, fault_names: Collection[str]
     is_drawn = seed >= FIRST_COMPACT_SEED and rng.random() < DENSE_TENSOR_PROBABILITY
     is_named = ChangeFaults.change_precision.__name__ in fault_names
     return draw_precision(config, rng) if is_drawn or is_named else config
+
+
+def _draw_segment_size(seed: int) -> AbstractContextManager[object]:
+    if seed >= FIRST_STREAMING_SEED and random.Random(f"{seed}/streaming").random() < STREAMING_PROBABILITY:
+        return mock.patch.object(weighted_sum, "MIN_SEGMENT_BYTES", 1)
+    return nullcontext()
 
 
 def _draw_nat(seed: int, config: FleetConfig) -> FleetConfig:
