@@ -7,11 +7,13 @@ from collections.abc import Callable
 from typing import NoReturn
 
 from hubfleet.aggregation.routes import Routes
+from hubfleet.aggregation.site_tree import SiteTree
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.context import PeerContext
 from hubfleet.ledger.record import RoundNumber, UpdateKey
+from hubfleet.ledger.roster import PeerId
 from hubfleet.overlay.failure_detector import FailureDetector
-from hubfleet.overlay.plan import CurrentPlan
+from hubfleet.overlay.plan import TAIL_SHARE, CurrentPlan
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, get_time, run_concurrently, run_until_first
 from hubfleet.transport.channel import Message
@@ -23,19 +25,36 @@ MAX_PROBE_WIDTH = 16
 UPLOAD_MARGIN = 1.3
 RESERVE_SHARE = 0.1  # Of the collect timeout, and at most a progress window, for the hops to the hubs.
 FILL_SHARE = 0.25  # Of one upload: how long a batch that is too late for its round waits for its senders.
-LEVEL_HEARTBEATS = 0.25  # With one LAN transfer, the time that a relay waits longer than those below it.
+ENCODING_HEARTBEATS = 0.5  # About the time to sum and encode a batch.
 
 
 class Contribution(enum.IntEnum):
     NONE = 0
     TRAINING = 1
     IN_TRANSIT = 2
+    AT_RELAY = 3
+
+
+class _Threshold:
+    """The least Contribution that a relay still waits for."""
+
+    def __init__(self) -> None:
+        self.value = Contribution.TRAINING
+        self.raised = Signal()
+
+    def raise_to(self, value: Contribution) -> None:
+        self.value = max(self.value, value)
+        self.raised.notify()
+
+    async def wait_above(self, value: Contribution, timeout: float) -> None:
+        await self.raised.wait_until(lambda: self.value > value, timeout)
 
 
 class IsContributing(Message, frozen=True):
-    """Answered with the Contribution for base_round that is still to be expected from this peer."""
+    """Answered with the Contribution of owner for base_round that is still to be expected through this peer."""
 
     base_round: RoundNumber
+    owner: PeerId
 
 
 class BatchBarrier:
@@ -48,6 +67,7 @@ class BatchBarrier:
         detector: FailureDetector,
     ) -> None:
         self.get_contribution: Callable[[int], Contribution] = lambda base_round: Contribution.NONE
+        self.can_forward: Callable[[UpdateKey], bool] = lambda key: False
         self.is_training_timed = False
         """Whether this peer's latest training had time to spare. Its neighbours are taken to be alike."""
         self._context = context
@@ -55,6 +75,10 @@ class BatchBarrier:
         self._routes = routes
         self._transfers = transfers
         self._detector = detector
+        self._expected: dict[int, list[int]] = {}
+        """For the base round of each running wait_for_senders, the peers that no probe has ruled out."""
+        self._flushed_round = -1
+        """The base round of the latest early flush."""
         context.messenger.serve(IsContributing, self._serve_probe)
 
     def estimate_training_interval(self, pending_rounds: list[int]) -> float:
@@ -76,45 +100,89 @@ class BatchBarrier:
         # A second copy in another site is on a hub, so the acknowledgement includes the upload.
         is_remote = len(context.site_peer_ids) == 1 or context.settings.has_remote_acknowledgement
         upload_seconds = 0.0 if is_remote else self._transfers.estimate_site_seconds()
+        lead_seconds = self._compute_lead_seconds(upload_seconds)
         if not open_time <= self._current_plan.deadline < math.inf:
-            return upload_seconds
+            return lead_seconds
         latest_time = self._get_upload_deadline(upload_seconds) - context.settings.tolerance_seconds
-        return max(upload_seconds, open_time - latest_time)
+        return max(lead_seconds, open_time - latest_time)
+
+    def _compute_lead_seconds(self, upload_seconds: float) -> float:
+        """The boxes of slow sites have the longest latencies, so they aim a little later than the others."""
+        settings = self._context.settings
+        return max(0.0, upload_seconds - min(settings.heartbeat_interval, settings.tolerance_seconds / 2))
+
+    def list_missing(
+        self, base_round: int, is_root: bool, has_arrived: Callable[[UpdateKey], bool]
+    ) -> list[int]:
+        """Return the peers whose updates this relay still expects."""
+        if (expected := self._expected.get(base_round)) is None:
+            expected = self._list_senders(base_round, is_root)
+        keys, is_open = ((item, base_round) for item in expected), self._context.ledger.settled.is_open
+        return [key[0] for key in keys if not has_arrived(key) and is_open(key)]
+
+    def _list_senders(self, base_round: int, is_root: bool) -> list[int]:
+        tree, skipped = self._routes.get_tree(base_round), self._routes.get_skipped()
+        return [item for item in (tree.order if is_root else tree.list_senders()) if item not in skipped]
 
     async def wait_for_senders(
         self, base_round: int, is_root: bool, has_arrived: Callable[[UpdateKey], bool], arrived: Signal
     ) -> None:
         """Return when no more updates are expected, or when waiting longer would miss the round."""
-        tree = self._routes.get_tree(base_round)
-        expected = list(tree.order if is_root else tree.list_senders())
+        tree, senders = self._routes.get_tree(base_round), self._list_senders(base_round, is_root)
+        self._expected[base_round] = expected = list(senders)
 
-        def list_missing() -> list[int]:
-            is_open = self._context.ledger.settled.is_open
-            expected[:] = [
-                item
-                for item in expected
-                if not has_arrived((item, base_round)) and is_open((item, base_round))
-            ]
-            return expected
+        def is_complete() -> bool:
+            expected[:] = self.list_missing(base_round, is_root, has_arrived)
+            return not expected
 
         async def wait_for_arrivals() -> None:
-            await arrived.wait_until(lambda: not list_missing())
+            await arrived.wait_until(is_complete)
 
-        skipped = self._routes.get_skipped()
-        expected[:] = [item for item in expected if item not in skipped]
-        if list_missing():
-            level_seconds = LEVEL_HEARTBEATS * self._context.heartbeat_interval
-            delay = tree.count_relay_levels() * (level_seconds + self._transfers.estimate_lan_seconds())
-            start_time, flushed = get_time(), asyncio.Event()
-            await run_until_first(
-                wait_for_arrivals(),
-                self._wait_for_deadline(start_time, delay, flushed),
-                self._probe(base_round, expected, flushed, arrived),
+        def has_majority() -> bool:
+            return 2 * sum(has_arrived((item, base_round)) for item in senders) >= len(senders)
+
+        try:
+            if not is_complete():
+                threshold = _Threshold()
+                await run_until_first(
+                    wait_for_arrivals(),
+                    self._wait_for_deadline(threshold),
+                    self._wait_for_early_flush(base_round, has_majority, threshold, arrived),
+                    self._probe(base_round, tree, expected, threshold, arrived),
+                )
+        finally:
+            if (
+                self._expected.get(base_round) is expected
+            ):  # A cancelled call can end after its successor began.
+                del self._expected[base_round]
+
+    async def _wait_for_early_flush(
+        self, base_round: int, has_majority: Callable[[], bool], threshold: _Threshold, arrived: Signal
+    ) -> None:
+        """Where a further batch is cheap, wait for the last few only as long as that batch would take.
+
+        The round can then close without these few updates, instead of waiting for their whole site.
+        """
+        context, current_plan, transfers = self._context, self._current_plan, self._transfers
+        upload_seconds = max(transfers.get_stated_seconds(), transfers.estimate_site_seconds())
+        is_cheap = max(upload_seconds, transfers.estimate_lan_seconds()) <= context.heartbeat_interval
+        if not is_cheap or TAIL_SHARE * len(context.roster.members) < 1:
+            await asyncio.get_running_loop().create_future()
+        await arrived.wait_until(has_majority)
+        if base_round != self._flushed_round:  # The late updates do not wait for each other.
+            await current_plan.published.wait_until(lambda: current_plan.flush_time < math.inf)
+            self._flushed_round, encoding_seconds = (
+                base_round,
+                ENCODING_HEARTBEATS * context.heartbeat_interval,
             )
+            threshold.raise_to(Contribution.IN_TRANSIT)
+            await asyncio.sleep(encoding_seconds)
+            threshold.raise_to(Contribution.AT_RELAY)
+            await asyncio.sleep(encoding_seconds + upload_seconds)
 
-    async def _wait_for_deadline(self, start_time: float, delay: float, flushed: asyncio.Event) -> None:
-        """Set flushed at the flush time, and return at the deadline. Both come delay seconds later for this relay."""
-        context, current_plan = self._context, self._current_plan
+    async def _wait_for_deadline(self, threshold: _Threshold) -> None:
+        """Raise threshold at the flush time, and return at the deadline."""
+        context, current_plan, start_time = self._context, self._current_plan, get_time()
         while True:
             now, upload_seconds = get_time(), self._transfers.estimate_wan_seconds()
             deadline, flush_time = (
@@ -123,9 +191,8 @@ class BatchBarrier:
             )
             if (seconds := min(deadline, flush_time, self._get_site_flush_time(start_time)) - now) <= 0:
                 break
-            await current_plan.changed.wait(min(seconds, PROBE_HEARTBEATS * context.heartbeat_interval))
-        await asyncio.sleep(delay)
-        flushed.set()
+            await current_plan.published.wait(min(seconds, PROBE_HEARTBEATS * context.heartbeat_interval))
+        threshold.raise_to(Contribution.IN_TRANSIT)
         # An update in transit that misses the batch needs a further upload.
         await asyncio.sleep(min(deadline - now, max(context.settings.progress_window, upload_seconds)))
 
@@ -133,7 +200,9 @@ class BatchBarrier:
         """Timed trainers hand in one upload before the opening, so a slow site cannot wait for the fleet's flush."""
         context, transfers = self._context, self._transfers
         time = self._current_plan.open_time + context.settings.tolerance_seconds
-        time -= min(transfers.get_stated_seconds(), transfers.estimate_site_seconds())
+        time -= self._compute_lead_seconds(
+            min(transfers.get_stated_seconds(), transfers.estimate_site_seconds())
+        )
         return time if self.is_training_timed and start_time < time else math.inf
 
     def _get_upload_deadline(self, upload_seconds: float) -> float:
@@ -143,7 +212,7 @@ class BatchBarrier:
         return self._current_plan.deadline - UPLOAD_MARGIN * upload_seconds - reserve_seconds
 
     async def _probe(
-        self, base_round: int, expected: list[int], flushed: asyncio.Event, arrived: Signal
+        self, base_round: int, tree: SiteTree, expected: list[int], threshold: _Threshold, arrived: Signal
     ) -> None:
         """Remove from expected the peers that will not contribute. One that will is reason enough to wait."""
         context = self._context
@@ -152,32 +221,47 @@ class BatchBarrier:
             await self._detector.wait_for_relay_failure(peer_id, self._transfers.estimate_wan_seconds)
             raise TimeoutError(f"peer {peer_id} does not answer its pings")
 
-        async def ask_peer(peer_id: int) -> bool:
+        async def ask_peer(peer_id: int, owner: int) -> Contribution:
             start_time = get_time()
             try:
                 answer, _ = await run_until_first(
-                    context.messenger.call(peer_id, IsContributing(base_round), Contribution),
+                    context.messenger.call(peer_id, IsContributing(base_round, owner), Contribution),
                     detect_failure(peer_id),
                 )
-                if answer >= (Contribution.IN_TRANSIT if flushed.is_set() else Contribution.TRAINING):
-                    return True
+                return answer
             except OSError as error:
                 self._routes.suspect(peer_id, error, start_time)
-            if peer_id in expected:
-                expected.remove(peer_id)
+                return Contribution.NONE
+
+        async def check_sender(owner: int) -> bool:
+            answer = await ask_peer(owner, owner)
+            for relay in tree.list_relays(owner):
+                if answer < threshold.value and relay not in self._routes.get_skipped():
+                    answer = await ask_peer(relay, owner)
+            if answer >= threshold.value:
+                return True
+            if owner in expected:
+                expected.remove(owner)
                 arrived.notify()
             return False
 
-        await asyncio.sleep(FIRST_PROBE_HEARTBEATS * context.heartbeat_interval)
+        await threshold.wait_above(Contribution.TRAINING, FIRST_PROBE_HEARTBEATS * context.heartbeat_interval)
         width = 2
         while expected:
-            skipped = self._routes.get_skipped()
+            skipped, asked_value = self._routes.get_skipped(), threshold.value
             expected[:] = [peer_id for peer_id in expected if peer_id not in skipped]
-            if not any(await run_concurrently([ask_peer(peer_id) for peer_id in expected[:width]])):
+            if any(await run_concurrently([check_sender(peer_id) for peer_id in expected[:width]])):
+                await threshold.wait_above(asked_value, PROBE_HEARTBEATS * context.heartbeat_interval)
+            else:
                 width = min(2 * width, MAX_PROBE_WIDTH)
-                continue
-            interval = asyncio.sleep(PROBE_HEARTBEATS * context.heartbeat_interval, False)
-            await (interval if flushed.is_set() else run_until_first(interval, flushed.wait()))
 
     async def _serve_probe(self, sender: int, request: IsContributing, payload: Buffer) -> Reply:
-        return self.get_contribution(request.base_round), b""
+        if request.owner == self._context.peer_id:
+            return self.get_contribution(request.base_round), b""
+        is_relaying = self._is_relaying((request.owner, request.base_round), sender)
+        return Contribution.AT_RELAY if is_relaying else Contribution.NONE, b""
+
+    def _is_relaying(self, key: UpdateKey, receiver: int) -> bool:
+        """Return whether this peer holds the update of key, and will send it towards receiver."""
+        upstream = self._routes.get_tree(key[1]).list_upstream(self._routes.get_skipped())
+        return receiver in upstream and not self._transfers.upload_count and self.can_forward(key)

@@ -6,6 +6,7 @@ it copies its update to its first child. A relay sends its sum to its parent, an
 """
 
 from collections.abc import Sequence
+from itertools import takewhile
 
 from hubfleet.ledger.ranking import shuffle_peers
 
@@ -18,9 +19,9 @@ class SiteTree:
         self.order = shuffle_peers(site, base_round)
         self._index = self.order.index(peer_id)
 
-    def list_ancestors(self) -> list[int]:
-        """Return the parent first and the root last."""
-        ancestors, index = [], self._index
+    def list_ancestors(self, peer_id: int | None = None) -> list[int]:
+        """Return the parent of peer_id, by default of this peer, first and the root last."""
+        ancestors, index = [], self._index if peer_id is None else self.order.index(peer_id)
         while index:
             index = (index - 1) // FAN_IN
             ancestors.append(self.order[index])
@@ -37,12 +38,10 @@ class SiteTree:
         later = [peer_id for peer_id in self.order[self._index + 1 :] if peer_id not in skipped]
         return self.list_upstream(skipped) + later[:FALLBACK_COUNT]
 
-    def count_relay_levels(self) -> int:
-        """Return how many relays an update passes at most before this peer, when no peer has failed."""
-        count, first = 0, self._index * FAN_IN + 1
-        while (first := first * FAN_IN + 1) < len(self.order):
-            count += 1
-        return count
+    def list_relays(self, peer_id: int) -> list[int]:
+        """Return the relays that the update of peer_id passes before this peer, when no peer has failed."""
+        path = self.list_ancestors(peer_id) or self.order[1:2]
+        return list(takewhile(lambda item: item != self.order[self._index], path))
 
     def list_senders(self) -> list[int]:
         """Return the peers whose updates pass through this one when no peer has failed."""

@@ -3,20 +3,22 @@
 A peer is training until it hands in an update or skips the round, and its update is then in transit until the
 coordinator accepts it. Once only stragglers are training, the plan has a flush time, at which the relays stop
 waiting for them. Their updates, and the uploads that the stated rates do not explain, continue into the next round.
-See journal/timed-training.md.
+The last TAIL_SHARE of the updates get only as long as their delay by a round would cost, unless they have just been
+late. See journal/timed-training.md and journal/last-percent.md.
 """
 
 import math
 from collections.abc import Sequence
+from functools import cached_property
 
 from hubfleet.aggregation.admission import BatchAdmission
 from hubfleet.consensus.liveness import LivenessTracker
 from hubfleet.coordinator.round_timing import RoundTiming
+from hubfleet.ledger.bitmap import list_bits, make_bitmap
+from hubfleet.overlay.plan import TAIL_SHARE
 
 STRAGGLER_SHARE = 0.05
 """Of the live peers. A round may close without this many, so a fleet of under 20 waits for all."""
-TAIL_SHARE = 0.01
-"""Of the live peers. So few get no time for a timeout or a retry, which would delay all others."""
 GRACE_SHARE = 0.25
 """Of the time from the opening until only stragglers train. One heartbeat more covers the age of the flags."""
 UPLOAD_MARGIN = 1.25
@@ -33,6 +35,10 @@ class ArrivalTracker:
         self._start_time = now
         self.tail_time = math.inf
         """When the round stops waiting for the last TAIL_SHARE. Infinite while more are awaited."""
+        self._break_even_time = self._max_tail_time = math.inf
+        """The tail_time of peers that were in time with their previous update, and of those that were late."""
+        self._hand_in_time = math.inf
+        """Since when only stragglers are training."""
         self._on_time = timing.ledger.expected_peers
         rates = sorted(member.uplink_bytes_per_second for member in timing.ledger.roster.members)
         self._uplink_bytes_per_second = rates[int(STRAGGLER_SHARE * len(rates))]
@@ -68,14 +74,6 @@ class ArrivalTracker:
         elif not is_exhaustive:
             self._on_time &= contributing | ~live_peers
         awaited = self.get_awaited_peers(admission, now)
-        # Without an update to delay, the wait costs nothing, and an empty round would only age the awaited ones.
-        is_tail = bool(admission.contributors) and 0 < awaited.bit_count() <= TAIL_SHARE * live_count
-        if is_tail and is_liveness_check_over and not admission.returned_updates:
-            elapsed_seconds = max(settings.heartbeat_interval, now - max(timing.open_time, timing.plan_time))
-            tail_seconds = GRACE_SHARE * elapsed_seconds + settings.tolerance_seconds
-            self.tail_time = min(self.tail_time, max(now, timing.open_time) + tail_seconds)
-        else:
-            self.tail_time = math.inf
         training = awaited & (liveness.training | ~liveness.pending)
         training_count = training.bit_count()
         if training_count > STRAGGLER_SHARE * live_count or not is_liveness_check_over:
@@ -89,6 +87,65 @@ class ArrivalTracker:
         ):
             grace_seconds = GRACE_SHARE * max(0.0, now - timing.open_time) + settings.heartbeat_interval
             self.flush_time = max(now + grace_seconds, tolerance_time)
+        self._hand_in_time = min(self._hand_in_time, now) if self.flush_time < math.inf else math.inf
+        # Without an update to delay, the wait costs nothing, and an empty round would only age the awaited ones.
+        is_tail = bool(admission.contributors) and 0 < awaited.bit_count() <= TAIL_SHARE * live_count
+        if is_tail and is_liveness_check_over and not admission.returned_updates:
+            self._update_tail_time(admission, awaited, now)
+        else:
+            self.tail_time = self._break_even_time = self._max_tail_time = math.inf
+
+    def _update_tail_time(self, admission: BatchAdmission, awaited: int, now: float) -> None:
+        """An arrival can only advance tail_time."""
+        timing, settings, start_time = self._timing, self._timing.settings, max(now, self._timing.open_time)
+        wait_seconds = self._compute_break_even_seconds(awaited.bit_count(), admission, now)
+        self._break_even_time = min(self._break_even_time, start_time + wait_seconds)
+        elapsed_seconds = max(settings.heartbeat_interval, now - max(timing.open_time, timing.plan_time))
+        self._max_tail_time = min(
+            self._max_tail_time, start_time + elapsed_seconds + settings.tolerance_seconds
+        )
+        # No site is left out for its stated rate alone, or the same sites would be the last in every round.
+        roster = timing.ledger.roster
+        rates = (
+            roster.by_id[peer_id].uplink_bytes_per_second for peer_id in list_bits(awaited & roster.bitmap)
+        )
+        rate = max(min(rates, default=math.inf), self._uplink_bytes_per_second)
+        link_seconds = self._get_batch_size(admission) / rate
+        upload_time = (
+            max(self._hand_in_time, timing.plan_time) + link_seconds - self._get_lead_seconds(link_seconds)
+        )
+        self.tail_time = max(self._break_even_time, upload_time)
+        if awaited & self._get_late_peers(admission):
+            self.tail_time = max(self.tail_time, self._max_tail_time)
+
+    def _compute_break_even_seconds(self, missing_count: int, admission: BatchAdmission, now: float) -> float:
+        """Closing delays each missing update by a round, and waiting delays those that have arrived."""
+        round_seconds = max(self._timing.settings.round_period, now - self._timing.commit_time)
+        return missing_count / admission.contributors.bit_count() * round_seconds
+
+    def _get_late_peers(self, admission: BatchAdmission) -> int:
+        """Return the bitmap of the peers whose previous update was one round late. No wait helps a later one."""
+        base_round = self._timing.ledger.round - 1
+        keys = (key for item in admission.accepted if item.base_round == base_round for key in item.keys)
+        return self._recorded_late_peers | make_bitmap(peer_id for peer_id, _ in keys)
+
+    @cached_property
+    def _recorded_late_peers(self) -> int:
+        """The bitmap of the peers whose newest update in the previous round was one round late."""
+        ledger = self._timing.ledger
+        late_peers, timely_peers = (
+            make_bitmap(update.peer for update in ledger.record.updates if update.base_round == base_round)
+            for base_round in (ledger.round - 2, ledger.round - 1)
+        )
+        return late_peers & ~timely_peers
+
+    def _get_batch_size(self, admission: BatchAdmission) -> int:
+        return sum(admission.accepted[0].chunk_sizes) or self._timing.vector_size
+
+    def _get_lead_seconds(self, link_seconds: float) -> float:
+        """A site starts its upload before the opening if the period leaves the time."""
+        timing = self._timing
+        return min(link_seconds, max(0.0, timing.open_time - max(timing.commit_time, timing.plan_time)))
 
     def get_close_time(self, admission: BatchAdmission, hubs: Sequence[int], now: float) -> float:
         """Return when the round stops waiting for the updates in transit, or infinity if it waits for all."""
@@ -101,20 +158,16 @@ class ArrivalTracker:
             start_time = max(start_time, timing.plan_time + timing.resend_seconds)
         if not (in_transit_count := self.count_in_transit(admission, now)):
             return start_time
-        size = sum(admission.accepted[0].chunk_sizes) or timing.vector_size
+        size = self._get_batch_size(admission)
         link_seconds = size / self._uplink_bytes_per_second
         intake_seconds = timing.ledger.roster.estimate_intake_seconds(hubs, size)
-        # A site starts its upload before the opening if the period leaves the time.
-        early_seconds = min(
-            link_seconds, max(0.0, timing.open_time - max(timing.commit_time, timing.plan_time))
+        upload_seconds = UPLOAD_MARGIN * max(link_seconds, intake_seconds) - self._get_lead_seconds(
+            link_seconds
         )
-        upload_seconds = UPLOAD_MARGIN * max(link_seconds, intake_seconds) - early_seconds
-        # Closing delays each further update by a round, and waiting delays those that have arrived.
-        excess_ratio = (in_transit_count - straggler_count) / arrived_count
-        round_seconds = max(timing.settings.round_period, now - timing.commit_time)
+        excess_seconds = self._compute_break_even_seconds(in_transit_count - straggler_count, admission, now)
         timeout = timing.settings.request_timeout
-        if excess_ratio <= 0:  # A new plan does not renew the timeout of the stragglers.
+        if in_transit_count <= straggler_count:  # A new plan does not renew the timeout of the stragglers.
             elapsed_seconds = start_time - max(self.flush_time, timing.open_time)
             timeout = max(timeout - elapsed_seconds, timing.settings.heartbeat_interval)
-        wait_seconds = max(timeout + upload_seconds, excess_ratio * round_seconds)
+        wait_seconds = max(timeout + upload_seconds, excess_seconds)
         return start_time + max(wait_seconds, ARRIVAL_MARGIN * (timing.submit_time - start_time))

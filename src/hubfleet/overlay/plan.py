@@ -13,6 +13,9 @@ from hubfleet.ledger.roster import PeerId
 from hubfleet.runtime.tasks import Signal, get_time
 
 PHASE_ONE_HEARTBEATS = 0.5  # The longest that the syncs of updates give way to the promises of a new round.
+TAIL_SHARE = (
+    0.01  # Of the live peers. So few get no time for a timeout or a retry, which would delay all others.
+)
 MIN_LARGE_HUB_COUNT = 16  # The default for 2,400 peers. One hub less then costs at most 6% of the links.
 
 
@@ -125,6 +128,8 @@ class CurrentPlan:
         self.publish_time = -math.inf
         """When a heartbeat last confirmed plan."""
         self.changed = Signal()
+        self.published = Signal()
+        """Also notified when only the times have changed."""
 
     def publish(
         self,
@@ -138,3 +143,4 @@ class CurrentPlan:
         if plan != self.plan:
             self.plan = plan
             self.changed.notify()
+        self.published.notify()

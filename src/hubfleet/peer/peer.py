@@ -22,7 +22,14 @@ from hubfleet.errors import InvalidUpdateError, NotFoundError, UnavailableError
 from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.ledger import Ledger
-from hubfleet.ledger.record import Commit, ServerStep, compute_weight, get_adjustment, parse_update_key
+from hubfleet.ledger.record import (
+    Commit,
+    ServerStep,
+    UpdateKey,
+    compute_weight,
+    get_adjustment,
+    parse_update_key,
+)
 from hubfleet.ledger.roster import Config
 from hubfleet.membership.bootstrap import Bootstrap
 from hubfleet.membership.changes import Changes
@@ -94,6 +101,8 @@ class Peer:
         self.bootstrap = Bootstrap(components)
         self.kind_check = KindCheck(context, components.links, self.layout)
         self.schedule = TrainingSchedule()
+        self._submitting_rounds: list[int] = []
+        """The base round of each running submission. An update is not pending until it is encoded."""
         self.trainer_warning: str | None = None
         """For StatusView. The TrainingRunner sets it."""
         self.trainer_error: str | None = None
@@ -120,6 +129,7 @@ class Peer:
         components.archive.is_awaited = self._publisher.is_awaited
         components.voter.get_contribution_flags = self._get_contribution_flags
         components.batch_barrier.get_contribution = self._get_contribution
+        components.batch_barrier.can_forward = self._can_forward
 
     def limit_memory(self, measure_limit: Callable[[], MemoryLimit]) -> None:
         """Call before run. With too little memory for its layout, the peer stays up, so that a rollback can commit."""
@@ -229,6 +239,8 @@ class Peer:
         if base_round in pending:
             is_in_transit = components.replicator.is_in_transit(pending[base_round])
             return Contribution.IN_TRANSIT if is_in_transit else Contribution.NONE
+        if base_round in self._submitting_rounds:
+            return Contribution.IN_TRANSIT
         if base_round > self._context.ledger.round:
             return Contribution.TRAINING
         is_able = (
@@ -242,6 +254,13 @@ class Peer:
             is_able and self._skipped_round < base_round and (is_next or self._is_training(base_round))
         )
         return Contribution.TRAINING if is_expected else Contribution.NONE
+
+    def _can_forward(self, key: UpdateKey) -> bool:
+        """Return whether the update of key is here, alone or in a batch, and the disk is not hung."""
+        vector_store = self.components.vector_store
+        entries = vector_store.list_complete(VectorKind.UPDATE, VectorKind.BATCH)
+        is_held = any(key in entry.manifest.keys for entry in entries)
+        return is_held and not vector_store.has_overdue_operation()
 
     def get_status(self) -> StatusView:
         context, components = self._context, self.components
@@ -476,9 +495,13 @@ class Peer:
             await context.ledger_changed.wait(context.heartbeat_interval)
         await self._check_base_round(base_round, max_lead=0)
         self._check_base_model(base_round, base_record_hash)
-        update_id = await self.components.updates.submit(
-            base_round, sample_count, vector, metrics or {}, replaced_layout
-        )
+        self._submitting_rounds.append(base_round)
+        try:
+            update_id = await self.components.updates.submit(
+                base_round, sample_count, vector, metrics or {}, replaced_layout
+            )
+        finally:
+            self._submitting_rounds.remove(base_round)
         self.schedule.record_acknowledgement(base_round, get_time())
         for callback in self.acknowledgement_callbacks:
             callback(update_id, submit_time)

@@ -1,7 +1,8 @@
 """When this peer's trainer starts, so that its update reaches the hubs as the round opens. No I/O.
 
-A typical training ends one upload before the opening, and a long one within the round's tolerance after that.
-Both estimates omit outliers, since one hung training would inflate a variance. See journal/timed-training.md.
+A typical training ends about one upload before the opening, and a long one before the round stops waiting.
+Both estimates omit outliers, since one hung training would inflate a variance. See journal/timed-training.md and
+journal/hand-in-timing.md.
 """
 
 import math
@@ -17,6 +18,9 @@ OUTLIER_RATIO = 3.0
 """In a history too short for an outlier by rank, the longest duration is one if it exceeds the next by this factor."""
 SPREAD_FACTOR = 2.0
 """A long training exceeds the typical one by this multiple of what the longest one that is no outlier did."""
+ORDINARY_VARIATION = 0.25
+"""Of the mean duration. A fleet's trainers vary alike, so a round waits for this much, and a margin would only make
+the trainers that have been unlucky the earliest ones."""
 
 
 class TrainingSchedule:
@@ -36,25 +40,33 @@ class TrainingSchedule:
             self.durations.append(now - self.start_time)
             self._is_measuring = False
 
-    def _estimate_durations(self) -> tuple[float, float]:
-        """Return the seconds of a typical training, which is the trimmed mean, and of a long one."""
+    def _estimate_durations(self) -> tuple[float, float, float]:
+        """Return the seconds of a typical training, of the longest one that is no outlier, and of a long one."""
         durations = sorted(self.durations) or [0.0]
         if outlier_count := min(MAX_OUTLIER_COUNT, len(durations) // DURATIONS_PER_OUTLIER):
             durations = durations[outlier_count:-outlier_count]
         elif len(durations) > 1 and durations[-1] > OUTLIER_RATIO * durations[-2]:
             durations.pop()
         mean = statistics.fmean(durations)
-        return mean, mean + SPREAD_FACTOR * (durations[-1] - mean)
+        # The earliest hand-in waits for the latest, so the middle of the range counts as much as the mean.
+        ordinary = [
+            *durations,
+            *(item for item in self.durations if abs(item - mean) < ORDINARY_VARIATION * mean),
+        ]
+        typical_seconds = (mean + (min(ordinary) + max(ordinary)) / 2) / 2
+        return typical_seconds, durations[-1], mean + SPREAD_FACTOR * (durations[-1] - mean)
 
     def estimate_lead_seconds(self, settings: Settings) -> float:
         """Return how long before its upload a training must start. Without a history, that is infinite."""
-        typical_seconds, long_seconds = self._estimate_durations()
-        lead_seconds = max(typical_seconds, long_seconds - settings.tolerance_seconds)
+        typical_seconds, max_seconds, long_seconds = self._estimate_durations()
+        tolerance_seconds = settings.tolerance_seconds
+        allowed_seconds = max(tolerance_seconds, ORDINARY_VARIATION * typical_seconds)
+        lead_seconds = max(typical_seconds, max_seconds - tolerance_seconds, long_seconds - allowed_seconds)
         return lead_seconds if self.durations else math.inf
 
     def is_training(self, base_round: int, deadline: float, now: float) -> bool:
         """Return whether a training on base_round has started, is not overdue, and should end by deadline."""
-        typical_seconds, long_seconds = self._estimate_durations()
+        typical_seconds, _, long_seconds = self._estimate_durations()
         return (
             base_round == self._base_round
             and now < self.start_time + SPREAD_FACTOR * long_seconds
