@@ -224,6 +224,8 @@ class Peer:
         has_pending = bool(components.replicator.list_own())
         is_contributing = components.catch_up.is_caught_up and (has_pending or not is_skipping)
         is_training = has_pending and not is_skipping and self._is_training(self._context.ledger.round)
+        if self._context.ledger.round in self._submitting_rounds and not is_skipping:
+            return Flag.CONTRIBUTING * is_contributing | Flag.PENDING | Flag.CURRENT
         return Flag.CONTRIBUTING * is_contributing | Flag.TRAINING * is_training
 
     def _is_training(self, base_round: int) -> bool:
