@@ -13,7 +13,7 @@ from hubfleet.context import PeerContext
 from hubfleet.ledger.record import RoundNumber, UpdateKey
 from hubfleet.ledger.roster import PeerId
 from hubfleet.overlay.failure_detector import FailureDetector
-from hubfleet.overlay.plan import TAIL_SHARE, CurrentPlan
+from hubfleet.overlay.plan import CurrentPlan, has_tail
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, get_time, run_concurrently, run_until_first
 from hubfleet.transport.channel import Message
@@ -166,7 +166,7 @@ class BatchBarrier:
         context, current_plan, transfers = self._context, self._current_plan, self._transfers
         upload_seconds = max(transfers.get_stated_seconds(), transfers.estimate_site_seconds())
         is_cheap = max(upload_seconds, transfers.estimate_lan_seconds()) <= context.heartbeat_interval
-        if not is_cheap or TAIL_SHARE * len(context.roster.members) < 1:
+        if not (is_cheap and has_tail(context.roster)):
             await asyncio.get_running_loop().create_future()
         await arrived.wait_until(has_majority)
         if base_round != self._flushed_round:  # The late updates do not wait for each other.

@@ -58,6 +58,7 @@ from hubfleet.overlay.plan import (
     CandidateDelta,
     CandidateProgress,
     CandidateResult,
+    has_tail,
     is_large_plan,
 )
 from hubfleet.transport.channel import RefusedError
@@ -733,6 +734,8 @@ class Round:
         is_due = is_stepping_down or now >= self._next_heartbeat_time - 0.002
         is_due |= has_pending_quorum and not (last and last.has_pending_quorum)
         flush_time = self._arrivals.flush_time
+        is_announced = last is not None and last.flush_milliseconds is not None
+        is_due |= flush_time < math.inf and not is_announced and has_tail(self._roster)
         if (
             last
             and not is_due

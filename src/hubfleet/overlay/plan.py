@@ -9,7 +9,7 @@ import msgspec
 from hubfleet.codec.checksum import Checksum
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap
 from hubfleet.ledger.record import ModelManifest, RoundNumber, ServerStep
-from hubfleet.ledger.roster import PeerId
+from hubfleet.ledger.roster import PeerId, Roster
 from hubfleet.runtime.tasks import Signal, get_time
 
 PHASE_ONE_HEARTBEATS = 0.5  # The longest that the syncs of updates give way to the promises of a new round.
@@ -17,6 +17,11 @@ TAIL_SHARE = (
     0.01  # Of the live peers. So few get no time for a timeout or a retry, which would delay all others.
 )
 MIN_LARGE_HUB_COUNT = 16  # The default for 2,400 peers. One hub less then costs at most 6% of the links.
+
+
+def has_tail(roster: Roster) -> bool:
+    """Return whether TAIL_SHARE is a whole peer. A smaller fleet gains nothing from an early flush."""
+    return TAIL_SHARE * len(roster.members) >= 1
 
 
 def is_large_plan(hubs: Sequence[int]) -> bool:
