@@ -12,7 +12,7 @@ import asyncio
 import bisect
 import itertools
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 from hubfleet.archive.copies import MAX_RETRY_HEARTBEATS, ArchiveCopies
 from hubfleet.archive.drain import PAGE_ROUND_COUNT, ArchiveDrain, ListRounds
@@ -22,6 +22,7 @@ from hubfleet.archive.progress import is_archived
 from hubfleet.archive.pruning import Pruner
 from hubfleet.archive.replicas import (
     MAX_ROUNDS_PER_REQUEST,
+    THIN_LINK_HEARTBEATS,
     ArchiveReplicas,
     CopyState,
     list_confirmed_replicas,
@@ -42,8 +43,6 @@ NEW_ROUND_WINDOW = 64
 CHECKING_VOTER_COUNT = 2 * ARCHIVE_COPY_COUNT
 """The voters that keep a copy in rounds/ until the replicas have answered. The replicas can be among them."""
 REPAIR_HEARTBEATS = 4
-DECLINED_REPAIR_HEARTBEATS = 60
-"""The interval of the checks of a round that more peers decline than hold. It is near that of the default period."""
 RELEASE_ROUND_COUNT = 16
 """Surplus copies that one peer has the replicas verify at a time."""
 SCRUB_PAUSE_FACTOR = 20  # Times the hash of a model on a slow disk.
@@ -98,9 +97,10 @@ class Archive:
         self._unchecked_rounds: list[int] = []
         """The obsolete rounds whose replicas this peer asks before it deletes them."""
         self._unchecked_changed = Signal()
-        self._declined_rounds: dict[int, list[int]] = {}
-        """The confirmed replicas of each round that is not checked again before _declined_check_time."""
-        self._declined_check_time = -math.inf
+        self._checked_replicas: dict[int, Collection[int]] = {}
+        """The confirmed replicas of each round whose check may cross a thin link."""
+        self._thin_check_time = -math.inf
+        """When the checks that cross a thin link are due."""
         context.messenger.serve(ListRounds, self._serve_round_list)
         context.roster_changed.subscribe(self._discard_confirmations)
 
@@ -164,7 +164,7 @@ class Archive:
     def _discard_confirmations(self) -> None:
         """They may come from replicas that the new roster has removed."""
         self.confirmed_rounds = {}
-        self._declined_check_time = -math.inf
+        self._thin_check_time = -math.inf
 
     def _select_present_replicas(self, round_number: int, is_able: Callable[[int], bool]) -> list[int]:
         """Every present peer has a new round, so a substitute for an absent replica costs no transfer.
@@ -218,6 +218,7 @@ class Archive:
                 self._select_present_replicas,
                 verified_since=-math.inf,
                 is_urgent=True,
+                skips_lagging=True,
             )
             for number, states in results.items():
                 min_count = get_min_replica_count(context.roster)
@@ -270,11 +271,15 @@ class Archive:
         """Return whether MIN_COPY_COUNT peers have an archive copy now. If needed, archive the round as a new one."""
         replicas = self._replicas
         present = self._select_present_replicas(round_number, lambda _: True)
-        assigned = self._placement.select_replicas(round_number, lambda _: True)
+        assigned = self._list_assigned_replicas(round_number)
         if await replicas.has_min_copies(round_number, [item for item in assigned if item in present]):
             return True
         results = await replicas.request_copies(
-            [round_number], self._select_present_replicas, verified_since=-math.inf, is_urgent=True
+            [round_number],
+            self._select_present_replicas,
+            verified_since=-math.inf,
+            is_urgent=True,
+            skips_lagging=True,
         )
         return len(list_confirmed_replicas(results[round_number])) >= MIN_COPY_COUNT
 
@@ -318,32 +323,47 @@ class Archive:
             # Once a roster has removed a replica, its rounds have fewer copies until they are repaired.
             await context.roster_changed.wait(self.get_repair_interval() * context.rng.uniform(0.5, 1))
             if self._replicas.has_quorum_contact():
-                await self._replicas.probe_failing_peers()
-                if underreplicated_rounds := await self._check_replicas():
+                skips_thin_links = get_time() < self._thin_check_time
+                if not skips_thin_links:
+                    self._thin_check_time = get_time() + THIN_LINK_HEARTBEATS * context.heartbeat_interval
+                    self._checked_replicas = {}
+                await self._replicas.probe_failing_peers(skips_thin_links)
+                rounds = self._list_own_rounds()
+                due_rounds = [
+                    item for item in rounds if not (skips_thin_links and self._may_defer_check(item))
+                ]
+                if underreplicated_rounds := await self._check_replicas(due_rounds):
                     await self._repair_underreplicated_rounds(underreplicated_rounds)
 
-    def _list_due_rounds(self) -> list[int]:
-        """Each check asks every peer of a lagging site in turn, over the link that its catch-up needs (promise P4)."""
-        context, failing_peers = self._context, self._replicas.failing_since
-        if get_time() >= self._declined_check_time:
-            self._declined_check_time = get_time() + DECLINED_REPAIR_HEARTBEATS * context.heartbeat_interval
-            self._declined_rounds = {}
-        live_peers = context.ledger.record.live_peers
-        self._declined_rounds = {
-            number: replicas
-            for number, replicas in self._declined_rounds.items()
-            if self._copies.has_trusted_files(number)
-            and all(has_bit(live_peers, item) and item not in failing_peers for item in replicas)
-        }
-        return [number for number in self._list_own_rounds() if number not in self._declined_rounds]
+    def _list_assigned_replicas(self, round_number: int) -> list[int]:
+        return self._placement.select_replicas(round_number, lambda _: True)
 
-    async def _check_replicas(self) -> dict[int, set[int]]:
+    def _crosses_thin_link(self, round_number: int) -> bool:
+        return any(map(self._replicas.crosses_thin_link, self._list_assigned_replicas(round_number)))
+
+    def _may_defer_check(self, round_number: int) -> bool:
+        """Return whether the check would cross a thin link, and nothing suggests that a copy is missing."""
+        if not self._crosses_thin_link(round_number):
+            return False
+        replicas, record = self._replicas, self._context.ledger.record
+        holders = self._checked_replicas.get(round_number, self._list_assigned_replicas(round_number))
+        return (
+            len(holders) >= MIN_COPY_COUNT
+            and (round_number in self._checked_replicas or round_number in self._store.archived_rounds)
+            and self._copies.has_trusted_files(round_number)
+            and all(
+                has_bit(record.live_peers, item) and item not in replicas.failing_since
+                for item in holders
+                if not replicas.is_in_thin_site(item)
+            )
+        )
+
+    async def _check_replicas(self, due_rounds: list[int]) -> dict[int, set[int]]:
         """Have the replicas fetch what they lack. Return the replicas of each round below MIN_COPY_COUNT copies."""
         underreplicated_rounds, surplus_rounds = {}, []
-        for rounds in split_rounds(self._list_due_rounds()):
-            decliner_counts: dict[int, int] = {}
+        for rounds in split_rounds(due_rounds):
             results = await self._replicas.request_copies(
-                rounds, self._select_lasting_replicas, skips_failing=True, decliner_counts=decliner_counts
+                rounds, self._select_lasting_replicas, skips_failing=True
             )
             for number, states in results.items():
                 own_copies = [self._context.peer_id] if self._copies.has_trusted_files(number) else []
@@ -351,12 +371,8 @@ class Archive:
                     underreplicated_rounds[number] = confirmed
                 elif self._is_surplus(number, states):
                     surplus_rounds.append(number)
-                elif (
-                    decliner_counts[number]
-                    > len(list_confirmed_replicas(states))
-                    == self._placement.copy_count
-                ):
-                    self._declined_rounds[number] = list(states)
+                if self._crosses_thin_link(number):
+                    self._checked_replicas[number] = confirmed
         self._surplus_rounds = surplus_rounds
         self._surplus_changed.notify()
         return underreplicated_rounds

@@ -287,12 +287,12 @@ class ArchiveCopies:
             return CopyState.REFUSED
         if needs_space and self._space.is_full and not request.is_required:
             return CopyState.DECLINED
+        if request.is_required or request.is_pinned or (request.is_repair and not is_new):
+            return None
         # A lagging peer skips rounds and has no bandwidth to fetch them, so they would stay unconfirmed.
-        is_declined = (is_new and self._disseminator.is_lagging) or (
-            limit is not None and round_number >= limit
-        )
-        is_required = request.is_required or request.is_pinned or (request.is_repair and not is_new)
-        return CopyState.DECLINED if is_declined and not is_required else None
+        if is_new and self._disseminator.is_lagging:
+            return CopyState.LAGGING
+        return CopyState.DECLINED if limit is not None and round_number >= limit else None
 
     def _get_state(self, round_number: int, request: KeepRounds, job: Job) -> CopyState:
         if self.has_copy(round_number):

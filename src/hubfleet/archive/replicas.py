@@ -2,6 +2,7 @@
 
 import asyncio
 import enum
+import math
 from collections.abc import Callable, Collection, Mapping
 from typing import Annotated, TypeAlias
 
@@ -12,6 +13,7 @@ from hubfleet.archive.placement import MIN_COPY_COUNT
 from hubfleet.context import PeerContext
 from hubfleet.ledger.record import RoundNumber
 from hubfleet.ledger.roster import PeerId, Roster, Settings
+from hubfleet.overlay.gateways import has_thin_link
 from hubfleet.runtime.tasks import Signal, get_time, run_concurrently
 from hubfleet.transport.channel import Message
 
@@ -19,15 +21,19 @@ MAX_ROUNDS_PER_REQUEST = 1024
 MAX_GRACE_SECONDS = 6 * 3600.0
 GRACE_ROUND_COUNT = 45
 """In rounds of round_period + collect_timeout, which is MAX_GRACE_SECONDS at the defaults."""
+THIN_LINK_HEARTBEATS = 60
+"""The interval of the checks across a thin link, which is near that of all checks at the default period."""
+LAG_MEMORY_HEARTBEATS = 15
 
 
 class CopyState(enum.IntEnum):
     KEPT = 0
     PENDING = 1  # The copy is being verified or fetched.
     NO_SOURCE = 2  # The latest fetch found no intact copy.
-    DECLINED = 3  # The disk is low or full, or the peer lags, so it takes the copy only with is_required.
+    DECLINED = 3  # The disk is low or full, so the peer takes the copy only with is_required.
     REFUSED = 4  # The disk has no space or fails, or the peer is leaving the roster.
     UNREACHABLE = 5  # Set by the requester.
+    LAGGING = 6  # As DECLINED, and the rest of the peer's site probably lags too.
 
 
 class KeepRounds(Message, frozen=True):
@@ -84,6 +90,21 @@ class ArchiveReplicas:
         self._context = context
         self._history = history
         self._get_quorum_time = get_quorum_time
+        self._lag_times: dict[str, float] = {}
+        """When a peer of each site last answered with CopyState.LAGGING."""
+
+    def _has_lagged(self, peer_id: int, heartbeat_count: float) -> bool:
+        member = self._context.roster.by_id.get(peer_id)
+        lag_time = self._lag_times.get(member.site, -math.inf) if member else -math.inf
+        return get_time() - lag_time < heartbeat_count * self._context.heartbeat_interval
+
+    def is_in_thin_site(self, peer_id: int) -> bool:
+        return has_thin_link(self._context.roster, peer_id) or self._has_lagged(peer_id, THIN_LINK_HEARTBEATS)
+
+    def crosses_thin_link(self, peer_id: int) -> bool:
+        """Return whether a request to peer_id takes bandwidth that either site needs for its catch-up (promise P4)."""
+        context = self._context
+        return not context.is_in_site(peer_id) and any(map(self.is_in_thin_site, (peer_id, context.peer_id)))
 
     def has_quorum_contact(self) -> bool:
         return get_time() - self._get_quorum_time() < 2 * self._context.settings.failure_timeout
@@ -109,12 +130,15 @@ class ArchiveReplicas:
             enrolled = self._context.roster.by_id if self.has_quorum_contact() else {}
             self.failing_since = {item: time for item, time in self.failing_since.items() if item in enrolled}
 
-    async def probe_failing_peers(self) -> None:
+    async def probe_failing_peers(self, skips_thin_links: bool = False) -> None:
         request = KeepRounds((), self._history.get_branch(0))
-        await run_concurrently([self._send_request(peer_id, request) for peer_id in self.failing_since])
+        peer_ids = [
+            item for item in self.failing_since if not (skips_thin_links and self.crosses_thin_link(item))
+        ]
+        await run_concurrently([self._send_request(peer_id, request) for peer_id in peer_ids])
 
     async def has_min_copies(self, round_number: int, peer_ids: list[int]) -> bool:
-        """Return whether MIN_COPY_COUNT of peer_ids report an archive copy within request_timeout."""
+        """Return whether MIN_COPY_COUNT of peer_ids report an archive copy. Thin links are used only if needed."""
         context, request = self._context, KeepRounds((round_number,), self._history.get_branch(round_number))
         answers: list[bool] = []
         answered = Signal()
@@ -123,12 +147,19 @@ class ArchiveReplicas:
             answers.append(await self._send_request(peer_id, request) == [CopyState.KEPT])
             answered.notify()
 
-        for peer_id in peer_ids:
-            context.tasks.spawn(ask_peer(peer_id))
-        await answered.wait_until(
-            lambda: sum(answers) >= MIN_COPY_COUNT or len(answers) == len(peer_ids),
-            context.settings.request_timeout,
-        )
+        async def ask_peers(group: list[int]) -> None:
+            answer_count = len(answers) + len(group)
+            for peer_id in group:
+                context.tasks.spawn(ask_peer(peer_id))
+            await answered.wait_until(
+                lambda: sum(answers) >= MIN_COPY_COUNT or len(answers) >= answer_count,
+                context.settings.request_timeout,
+            )
+
+        thin = list(filter(self.crosses_thin_link, peer_ids))
+        await ask_peers([item for item in peer_ids if item not in thin])
+        if sum(answers) < MIN_COPY_COUNT:
+            await ask_peers([item for item in thin if not self._has_lagged(item, LAG_MEMORY_HEARTBEATS)])
         return sum(answers) >= MIN_COPY_COUNT
 
     async def request_copies(
@@ -142,13 +173,13 @@ class ArchiveReplicas:
         copy_counts: Mapping[int, int] | None = None,
         sources: Mapping[int, int] | None = None,
         skips_failing: bool = False,
-        decliner_counts: dict[int, int] | None = None,
+        skips_lagging: bool = False,
     ) -> dict[int, dict[int, CopyState]]:
         """Ask the replicas of at most MAX_ROUNDS_PER_REQUEST rounds, and return the state of each replica's copy.
 
         A replica that declines or refuses is replaced by the next one. One that declines is asked again if too
         few accept. With skips_failing, the peers in failing_since count as unreachable without a request.
-        decliner_counts receives the number of peers that have declined each round.
+        With skips_lagging, the peers of a site that has just lagged decline without a request.
         """
         states: dict[int, dict[int, CopyState]] = {number: {} for number in rounds}
         decliners: dict[int, set[int]] = {number: set() for number in rounds}
@@ -156,7 +187,9 @@ class ArchiveReplicas:
 
         async def ask_peer(peer_id: int, is_required: bool, numbers: list[int]) -> None:
             answer = [CopyState.UNREACHABLE] * len(numbers)
-            if not (skips_failing and peer_id in self.failing_since):
+            if skips_lagging and not is_required and self._has_lagged(peer_id, LAG_MEMORY_HEARTBEATS):
+                answer = [CopyState.DECLINED] * len(numbers)
+            elif not (skips_failing and peer_id in self.failing_since):
                 ledger = self._context.ledger
                 change_round = ledger.changes[-1].round if is_pinned and ledger.changes else 0
                 request = KeepRounds(
@@ -188,8 +221,6 @@ class ArchiveReplicas:
                     if peer_id not in states[number]:
                         requests.setdefault((peer_id, peer_id in decliners[number]), []).append(number)
             await run_concurrently(ask_peer(*key, numbers) for key, numbers in requests.items())
-        if decliner_counts is not None:
-            decliner_counts.update({number: len(peer_ids) for number, peer_ids in decliners.items()})
         enrolled = self._context.roster.by_id  # A replica may have been removed since it answered.
         return {
             number: {
@@ -206,6 +237,9 @@ class ArchiveReplicas:
             self.failing_since.setdefault(peer_id, get_time())
             return None
         self.failing_since.pop(peer_id, None)
+        if CopyState.LAGGING in states:
+            self._lag_times[self._context.roster.all_by_id[peer_id].site] = get_time()
+            states = [CopyState.DECLINED if item == CopyState.LAGGING else item for item in states]
         return states if len(states) == len(request.rounds) else None
 
 

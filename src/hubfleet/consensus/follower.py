@@ -266,6 +266,7 @@ class Follower:
         if heartbeat.has_pending_quorum:  # The responses answer the previous heartbeat.
             self._pending_quorum_time = self.heartbeat_time - interval
         if heartbeat.has_quorum:
+            self._links.throttle.note_heartbeat(channel)
             self.quorum_time = self.heartbeat_time - self._get_overdue_promise_age(heartbeat)
             open_time = self.heartbeat_time - heartbeat.open_milliseconds / 1000
             commit_time = self.heartbeat_time - heartbeat.commit_milliseconds / 1000

@@ -25,7 +25,7 @@ ALL_CHUNKS = -1
 class Advert(Message, frozen=True):
     """The models that the sender can serve: round, SHA-256 prefix, and a chunk bitmap or None for all."""
 
-    is_coalescible = True
+    is_coalescible = replaces_keepalive = True
 
     models: tuple[tuple[RoundNumber, bytes, bytes | None], ...]
     delta_rounds: tuple[RoundNumber, RoundNumber] = (0, 0)

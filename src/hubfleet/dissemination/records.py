@@ -35,6 +35,8 @@ PATCHED_OFFER_HEARTBEATS = 0.5  # Most rounds commit sooner, since the neighbour
 class Committed(Message, frozen=True):
     """The sender's latest commit."""
 
+    is_coalescible = True
+
     round: RoundNumber
     record_hash: Digest
     voters: bytes
@@ -146,11 +148,9 @@ class RecordExchange:
             try:
                 if sources := self._list_later_sources():
                     # A lag of one round is transient. With a larger lag, the whole site may need the same ledger.
-                    # A site that lags with its models has no bandwidth for one copy of each record per peer either.
                     is_far = max(self._latest_rounds.values()) > context.ledger.round + 1
-                    is_shared = is_far or self._links.throttle.is_lagging()
                     key = context.ledger.record.hash
-                    has_waited = is_shared and await self._wait_for_site_source(
+                    has_waited = is_far and await self._wait_for_site_source(
                         key, self._list_later_sources, CATCH_UP_HEARTBEATS
                     )
                     if not has_waited:
@@ -283,10 +283,12 @@ class RecordExchange:
 
     def _on_committed(self, channel: Channel, message: Committed) -> None:
         if channel in self._latest_rounds:
-            is_unfetched = message.round > max(self._latest_rounds.values()) > self._context.ledger.round
+            announced_round, own_round = max(self._latest_rounds.values()), self._context.ledger.round
+            if message.round > max(announced_round, own_round):
+                self._links.throttle.note_commit(channel)
+            is_unfetched = message.round > announced_round > own_round
             self._unfetched_count = self.count_unfetched_commits() + is_unfetched
             self._latest_rounds[channel], self._latest_hashes[channel] = message.round, message.record_hash
-            self._offered_hashes[channel] = []
             if self._is_conflicting(channel):
                 self._report_conflict(channel)
                 return

@@ -22,6 +22,13 @@ def count_gateways(roster: Roster, site_peer_ids: Sequence[int]) -> int:
     return min(len(site_peer_ids), GATEWAY_COUNT, max(MIN_GATEWAY_COUNT, count))
 
 
+def has_thin_link(roster: Roster, peer_id: int) -> bool:
+    """Return whether the stated rates of the site of peer_id are too low for a hub and for GATEWAY_COUNT gateways."""
+    member = roster.by_id.get(peer_id)
+    is_slow = member is not None and member.hub_bytes_per_second < GATEWAY_COUNT * GATEWAY_BYTES_PER_SECOND
+    return is_slow and peer_id not in roster.well_connected
+
+
 def select_gateways(roster: Roster, site_peer_ids: Sequence[int], live_peers: int) -> list[int]:
     """Return the first peers of a site. Peers that missed the liveness check come last."""
     live = (peer_id for peer_id in site_peer_ids if has_bit(live_peers, peer_id))

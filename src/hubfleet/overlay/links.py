@@ -21,7 +21,7 @@ from hubfleet.overlay.reachability import (
 )
 from hubfleet.overlay.rendezvous import Rendezvous
 from hubfleet.overlay.search import PeerSearch
-from hubfleet.overlay.throttle import LinkThrottle
+from hubfleet.overlay.throttle import KEEPALIVE_HEARTBEATS, LinkThrottle
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.transport.channel import Channel, Kind, Message, encode_header
 
@@ -40,8 +40,6 @@ SOURCE_COST_FACTOR = 4  # In dials. A new source takes a link, a pooled connecti
 class Link(Message, frozen=True):
     """The sender dialled this connection as an overlay link."""
 
-    is_throttled: bool | None = None
-    """The new value of Channel.is_throttled at the receiver. Releases up to 0.2.2 ignore it."""
     is_resumed: bool = False
     """The receiver has retired the sender's last link. It continues, and only the sender may now retire it."""
 
@@ -58,11 +56,9 @@ class Links:
         """The links that continue after an Unlink, and so count as dialled by the end that accepted them."""
         self.up_callbacks: list[Callable[[Channel], None]] = []
         self.down_callbacks: list[Callable[[Channel], None]] = []
-        self.throttle = LinkThrottle(
-            context, self.channels, lambda channel, is_throttled: channel.send(Link(is_throttled))
-        )
+        self.throttle = LinkThrottle(context)
         self._context = context
-        self.has_quorum_contact = has_quorum_contact
+        self._has_quorum_contact = has_quorum_contact
         self._dialling: dict[int, bool] = {}  # Whether each dial counts towards the number of links.
         self._retry_times: dict[int, float] = {}
         self.search = PeerSearch(context)
@@ -88,6 +84,9 @@ class Links:
         context.messenger.subscribe(Unlink, self._on_unlink)
         context.messenger.may_redial = self._may_redial
         context.messenger.close_callbacks.append(self._remove)
+
+    def has_quorum_contact(self) -> bool:
+        return self._has_quorum_contact() or self.throttle.is_following_commits()
 
     def get_peer_ids(self) -> list[int]:
         return list(dict.fromkeys(channel.peer_id for channel in self.channels))
@@ -163,11 +162,10 @@ class Links:
         redraw_time = search_time = self.start_time = get_time()
         redraw_jitter = context.rng.uniform(0.5, 1.5)
         while not context.is_removed:
+            self.throttle.update_links()
             self._check_isolation()
             self._check_links()
             self.fallback.set_running(self._is_isolated() or self._lacks_remote_link())
-            self.throttle.update_requests()
-            self.throttle.flush_if_due()
             targets = self._get_target_counts()
             for is_in_site, (target_count, _) in targets.items():
                 while len(self._list_dialled(is_in_site)) + self._count_dialling(is_in_site) < target_count:
@@ -296,7 +294,7 @@ class Links:
                 channel.close()
             elif is_dialled and channel.peer_id in inbound and channel.peer_id < context.peer_id:
                 self.retire(channel)
-            elif now - channel.sent_time > 1.2 * context.heartbeat_interval:
+            elif now - channel.sent_time > KEEPALIVE_HEARTBEATS * context.heartbeat_interval:
                 channel.send_keepalive()
         for is_in_site, (_, target_count) in self._get_target_counts().items():
             dialled = [
@@ -367,9 +365,6 @@ class Links:
     def _on_link(self, channel: Channel, message: Link) -> None:
         if not channel.is_link or (message.is_resumed and channel not in self.channels):
             self._add(channel, is_dialled=False, is_resumed=message.is_resumed)
-        if message.is_throttled is not None:
-            channel.is_throttled = message.is_throttled
-            channel.flush_notifications()
 
     def _on_unlink(self, channel: Channel, message: Unlink) -> None:
         """Resume what may be the only path, since this peer may be unable to dial. A second Unlink is final."""
@@ -389,6 +384,7 @@ class Links:
         if is_resumed:
             self.resumed_channels.add(channel)
         self.channels[channel] = is_dialled
+        self.throttle.add_link(channel)
         for callback in self.up_callbacks:
             callback(channel)
 
@@ -400,6 +396,7 @@ class Links:
     def _remove(self, channel: Channel) -> None:
         if self.channels.pop(channel, None) is not None:
             self.resumed_channels.discard(channel)
+            self.throttle.remove_link(channel)
             for callback in self.down_callbacks:
                 callback(channel)
             self._changed.notify()

@@ -1,46 +1,154 @@
-"""Reduces the control traffic to a peer whose downloads take longer than the rounds.
+"""Bounds the control traffic of a site whose link is thin: its stated rate is low, or its peers lag.
 
-Every link repeats each round's heartbeats, caches and records. A lagging peer can neither vote nor be elected, and
-needs that bandwidth for the model (promise P4). See journal/slow-links.md.
+Every link repeats each round's heartbeats, caches and commits, and a site has up to 36 links. So a link to or from a
+thin site carries them only while one of its ends needs them. A peer needs its feed, which is the link that was the
+first to deliver the latest heartbeat or commit. The LAN is faster than any second feed, so the site keeps only one,
+and is a leaf of the broadcast tree. A peer whose feed is silent needs all its links, since any may be the only path
+(promise P4). See journal/thin-sites.md.
 """
 
+import enum
 import math
-from collections.abc import Callable, Collection
+from collections.abc import Callable
+from dataclasses import dataclass, field
 
 from hubfleet.context import PeerContext
+from hubfleet.overlay.gateways import has_thin_link
 from hubfleet.runtime.tasks import get_time
-from hubfleet.transport.channel import Channel
+from hubfleet.transport.channel import Channel, Message
 
-FLUSH_HEARTBEATS = 1.2
+PACED_HEARTBEATS = 0.75  # Below 1, so that the heartbeats of an idle round pass at once.
+MUTED_HEARTBEATS = 30
+KEEPALIVE_HEARTBEATS = 1.2
+SILENT_FEED_HEARTBEATS = 1.5
+LAG_HOLD_HEARTBEATS = 15
+"""A peer's site stays thin for this long after its lag, which would otherwise return with the traffic."""
+
+
+class Demand(enum.IntEnum):
+    """How soon a peer needs the coalescible notifications of a thin link. The higher of both ends' applies."""
+
+    MUTED = 0  # Once in MUTED_HEARTBEATS. A type with replaces_keepalive passes once in KEEPALIVE_HEARTBEATS.
+    PACED = 1  # Each type at once, but at most once in PACED_HEARTBEATS.
+    IMMEDIATE = 2
+
+
+class LinkDemand(Message, frozen=True):
+    """Sent on a thin link whenever a field changes."""
+
+    demand: Demand = Demand.PACED
+    has_lagged: bool = False
+
+
+@dataclass
+class _LinkState:
+    has_thin_rate: bool
+    """By the stated rates of either end's site."""
+    sent: LinkDemand = field(default_factory=LinkDemand)
+    received: LinkDemand = field(default_factory=LinkDemand)
+    held_headers: dict[type[Message], bytes] = field(default_factory=dict)
+    send_times: dict[type[Message], float] = field(default_factory=dict)
+
+    @property
+    def demand(self) -> Demand:
+        is_thin = self.has_thin_rate or self.sent.has_lagged or self.received.has_lagged
+        return max(self.sent.demand, self.received.demand) if is_thin else Demand.IMMEDIATE
 
 
 class LinkThrottle:
-    def __init__(
-        self,
-        context: PeerContext,
-        channels: Collection[Channel],
-        send_request: Callable[[Channel, bool], None],
-    ) -> None:
-        """channels is a live view of the links. send_request sets is_throttled at the other end."""
+    def __init__(self, context: PeerContext) -> None:
         self.is_lagging: Callable[[], bool] = lambda: False
         self._context = context
-        self._channels = channels
-        self._send_request = send_request
-        self._requested: list[Channel] = []
-        self._flush_time = -math.inf
+        self._states: dict[Channel, _LinkState] = {}
+        """Of the links to other sites."""
+        self._feed: Channel | None = None
+        self._feed_time = self._commit_time = self._lag_time = -math.inf
+        context.messenger.subscribe(LinkDemand, self._on_demand)
 
-    def update_requests(self) -> None:
-        """While this peer lags, throttle all links from other sites."""
-        remote = (channel for channel in self._channels if not self._context.is_in_site(channel.peer_id))
-        throttled = list(remote) if self.is_lagging() else []
-        for channel in self._channels:
-            if (channel in throttled) != (channel in self._requested):
-                self._send_request(channel, channel in throttled)
-        self._requested = throttled
+    @property
+    def has_lagged(self) -> bool:
+        return get_time() - self._lag_time < LAG_HOLD_HEARTBEATS * self._context.heartbeat_interval
 
-    def flush_if_due(self) -> None:
-        """A throttled link carries heartbeats within the failure timeout, since it may be the only working one."""
-        if get_time() - self._flush_time > FLUSH_HEARTBEATS * self._context.heartbeat_interval:
-            self._flush_time = get_time()
-            for channel in self._channels:
-                channel.flush_notifications()
+    def is_following_commits(self) -> bool:
+        """Return whether commits stand in for heartbeats: paced ones are outdated on arrival if rounds are short."""
+        return self.has_lagged and get_time() - self._commit_time < 2 * self._context.settings.failure_timeout
+
+    def note_heartbeat(self, channel: Channel | None) -> None:
+        """Call this for the first copy of each heartbeat with a quorum. channel is None at the coordinator."""
+        self._feed, self._feed_time = channel, get_time()
+        if channel and (state := self._states.get(channel)) and state.demand < Demand.IMMEDIATE:
+            self._update_demand(channel, state)
+
+    def note_commit(self, channel: Channel) -> None:
+        """Call this for the first announcement of each commit."""
+        self._commit_time = get_time()
+        if self.has_lagged or self._is_feed_silent():
+            self.note_heartbeat(channel)
+
+    def add_link(self, channel: Channel) -> None:
+        context = self._context
+        if not context.is_in_site(channel.peer_id):
+            state = self._states[channel] = _LinkState(self._has_thin_rate(channel))
+            channel.hold_notification = self._hold_notification
+            self._update_demand(channel, state)
+
+    def remove_link(self, channel: Channel) -> None:
+        if self._states.pop(channel, None):
+            channel.hold_notification = None
+        if channel is self._feed:
+            self._feed, self._feed_time = None, -math.inf
+
+    def update_links(self) -> None:
+        """Announce the changed demands, and send the held notifications that are due."""
+        if self.is_lagging():
+            self._lag_time = get_time()
+        for channel, state in self._states.items():
+            state.has_thin_rate = self._has_thin_rate(channel)
+            self._update_demand(channel, state)
+
+    def _has_thin_rate(self, channel: Channel) -> bool:
+        roster = self._context.roster
+        return has_thin_link(roster, self._context.peer_id) or has_thin_link(roster, channel.peer_id)
+
+    def _is_feed_silent(self) -> bool:
+        return get_time() - self._feed_time > SILENT_FEED_HEARTBEATS * self._context.heartbeat_interval
+
+    def _update_demand(self, channel: Channel, state: _LinkState) -> None:
+        has_lagged = self.has_lagged
+        if state.has_thin_rate or has_lagged or state.sent.has_lagged or state.received.has_lagged:
+            if self._is_feed_silent():
+                demand = Demand.PACED
+            elif channel is self._feed:
+                demand = Demand.PACED if has_lagged else Demand.IMMEDIATE
+            else:
+                demand = Demand.MUTED
+            if (message := LinkDemand(demand, has_lagged)) != state.sent:
+                state.sent = message
+                channel.send(message)
+        self._send_due_notifications(channel, state)
+
+    def _on_demand(self, channel: Channel, message: LinkDemand) -> None:
+        if state := self._states.get(channel):
+            state.received = message
+            self._update_demand(channel, state)
+
+    def _hold_notification(self, channel: Channel, message_type: type[Message], header: bytes) -> bool:
+        state = self._states[channel]
+        if state.demand == Demand.IMMEDIATE and not state.held_headers:
+            return False
+        state.held_headers[message_type] = header
+        self._send_due_notifications(channel, state)
+        return True
+
+    def _send_due_notifications(self, channel: Channel, state: _LinkState) -> None:
+        demand, now = state.demand, get_time()
+        for message_type in list(state.held_headers):
+            heartbeat_count = PACED_HEARTBEATS if demand == Demand.PACED else 0.0
+            if demand == Demand.MUTED:
+                heartbeat_count = (
+                    KEEPALIVE_HEARTBEATS if message_type.replaces_keepalive else MUTED_HEARTBEATS
+                )
+            seconds = now - state.send_times.get(message_type, -math.inf)
+            if seconds >= heartbeat_count * self._context.heartbeat_interval:
+                state.send_times[message_type] = now
+                channel.send_frame(state.held_headers.pop(message_type))

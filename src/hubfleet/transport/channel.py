@@ -27,6 +27,8 @@ class Message(msgspec.Struct, frozen=True, array_like=True):
 
     is_coalescible: ClassVar[bool] = False
     """Whether a throttled channel may delay this notification, and drop it for a later one of its type."""
+    replaces_keepalive: ClassVar[bool] = False
+    """Whether this coalescible notification passes even a muted link, about as often as a keepalive would."""
     has_bulk_response: ClassVar[bool] = False
     """Whether the response can take longer than a request timeout, and delays those behind it on its connection."""
 
@@ -97,9 +99,8 @@ class Channel:
         """When a padded probe last passed."""
         self.served_request_count = 0
         """Requests of the other end that are still being handled."""
-        self.is_throttled = False
-        """Whether coalescible notifications wait for flush_notifications."""
-        self._delayed_headers: dict[type[Message], bytes] = {}
+        self.hold_notification: Callable[[Channel, type[Message], bytes], bool] | None = None
+        """Receives the header of each coalescible notification. If it returns True, it decides when to send it."""
         self._counters = counters
         self._pending: dict[int, asyncio.Future[tuple[bytes, Buffer]]] = {}
         self._last_request_id = self._reply_count = 0
@@ -124,15 +125,9 @@ class Channel:
     def send(self, message: Message, header: bytes | None = None) -> None:
         """Send a notification. A broadcast passes its header, to encode it only once."""
         header = header or encode_header(Kind.NOTIFICATION, 0, message)
-        if self.is_throttled and message.is_coalescible:
-            self._delayed_headers[type(message)] = header
-        else:
+        hold = self.hold_notification
+        if not (hold and message.is_coalescible and hold(self, type(message), header)):
             self.send_frame(header)
-
-    def flush_notifications(self) -> None:
-        for header in self._delayed_headers.values():
-            self.send_frame(header)
-        self._delayed_headers.clear()
 
     def send_keepalive(self) -> None:
         self.send_frame(encode_header(Kind.KEEPALIVE, 0, None))
