@@ -145,7 +145,6 @@ def test_download_is_aborted_only_without_progress(monkeypatch, is_stalled):
     assert (uvloop.run(run_script()) < len(model)) == is_stalled
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="each retry preempts the other client")
 def test_two_slow_clients_finish_beside_three_long_transfers(monkeypatch):
     monkeypatch.setattr("hubfleet.api.routes.slots.PREEMPTION_SECONDS", 0.02)
 

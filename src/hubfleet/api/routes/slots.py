@@ -1,6 +1,7 @@
 """Bounds the concurrent requests of one kind, so that they can starve neither the peer nor each other."""
 
 import asyncio
+import math
 from collections.abc import AsyncIterator, Awaitable
 from contextlib import asynccontextmanager
 from typing import TypeVar
@@ -55,15 +56,18 @@ class Slot:
             self._timeout = None
             self._client_seconds += get_time() - self._wait_start_time
 
-    def preempt_if_slow(self) -> None:
+    def preempt_if_slow(self) -> bool:
+        """Return whether this call has preempted the slot."""
         now = get_time()
         is_slow = self._client_seconds + now - self._wait_start_time > self.limit_seconds
         if is_slow and self._timeout and not self._timeout.expired():
             self._is_preempted = True
             self._timeout.reschedule(now)
+            return True
+        return False
 
     def inherit_limit(self, previous: "Slot") -> None:
-        """A request that has preempted another gets twice its time, so that one of two slow clients finishes."""
+        """A retry that has preempted another request gets twice its time, so that one of two slow clients finishes."""
         if previous._is_preempted:
             self.limit_seconds = 2 * previous.limit_seconds
 
@@ -72,7 +76,8 @@ class RequestSlots:
     """Slots are granted in order of arrival.
 
     Only the newest slot can be preempted. So the queue always advances, and the older slow transfers finish.
-    A single slot is always the newest, and needs Slot.inherit_limit for that.
+    Two slow clients that retry would preempt each other in that slot for ever, so a request that arrives soon after
+    a preemption uses Slot.inherit_limit. The requests that were queued before it are no retries, and do not.
     """
 
     def __init__(self, slot_count: int) -> None:
@@ -81,20 +86,26 @@ class RequestSlots:
         self._queue = asyncio.Lock()
         self._released = Signal()
         self._grant_time = 0.0
+        self._preemption_time = -math.inf
         self._limit_seconds = PREEMPTION_SECONDS
         """Of a request that preempts none. A queued one must not time out behind it."""
 
     @asynccontextmanager
     async def acquire(self, request: web.Request) -> AsyncIterator[Slot]:
         """Raises UnavailableError."""
-        arrival_time, slot = get_time(), Slot(self._limit_seconds)
+        arrival_time = get_time()
+        may_be_retry = arrival_time - self._preemption_time < QUEUE_TIMEOUT_SECONDS
+        if not may_be_retry:
+            self._limit_seconds = PREEMPTION_SECONDS
+        slot = Slot(self._limit_seconds)
         async with self._queue:
             while request.transport and len(self._slots) >= self._slot_count:
                 if get_time() > max(arrival_time, self._grant_time) + QUEUE_TIMEOUT_SECONDS:
                     raise UnavailableError(f"other requests held every slot for {QUEUE_TIMEOUT_SECONDS:g} s")
-                self._slots[-1].preempt_if_slow()
-                if self._slot_count == 1:
-                    slot.inherit_limit(self._slots[0])
+                if self._slots[-1].preempt_if_slow():
+                    self._preemption_time = get_time()
+                if may_be_retry:
+                    slot.inherit_limit(self._slots[-1])
                 await self._released.wait(PREEMPTION_SECONDS / 20)
             if request.transport is None:
                 raise UnavailableError("the client has closed the connection")
