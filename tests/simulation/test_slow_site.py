@@ -8,12 +8,9 @@ import pytest
 
 from hubfleet.ledger.roster import Precision, Settings
 from hubfleet.transport.channel import Envelope
-from simulator import FleetConfig, Simulation, Site, Violation, connection
+from simulator import FleetConfig, Simulation, Site, connection
 
 MODEL_BYTES = 10**6
-HAS_SIX_GATEWAYS = pytest.mark.xfail(
-    raises=(AssertionError, Violation), reason="only a stated rate limits them"
-)
 
 
 def create_config(slow_peer_count, model_seconds, settings, **options):
@@ -75,7 +72,6 @@ def test_control_traffic_of_short_rounds_leaves_a_slow_site_time_to_catch_up(mon
         assert 0 < wan_counts["KeepRounds"] < 2 * 5 * 12 * round_count  # Twice from 5 replicas to each peer.
 
 
-@pytest.mark.xfail(raises=(AssertionError, Violation), reason="the throttle bounds each link, not the site")
 @pytest.mark.parametrize("seed", [0, 4])
 def test_slow_site_catches_up_in_time_with_the_packet_overhead_of_control_traffic(monkeypatch, seed):
     monkeypatch.setattr(connection, "UNSHAPED_FRAME_BYTES", 0)
@@ -125,7 +121,7 @@ def test_deltas_in_memory_do_not_grow_with_the_lagging_sites():
         assert 1 <= max(delta_counts) <= 3  # The third is that of the download in progress.
 
 
-@pytest.mark.parametrize("has_rates_in_roster", [True, pytest.param(False, marks=HAS_SIX_GATEWAYS)])
+@pytest.mark.parametrize("has_rates_in_roster", [True, False])
 def test_site_with_a_saturated_uplink_and_a_fast_downlink_catches_up_in_time(
     monkeypatch, has_rates_in_roster
 ):
