@@ -25,7 +25,7 @@ Simulated, 240 s, seed 0 unless stated. Each row adds to the one above. Cells ar
 | The throttle lasts 30 s beyond the lag; seeds 0 and 1 | 16.5 and 28 s, 6 and 6 | 12 and 28.5 s, 83 and 77 |
 
 **Not merged.** A peer that lagged once would answer heartbeats late for 30 s, and the effect of that on slow disks and overloaded fleets is unmeasured. The 12 peers on 400 kbit/s of the other test missed P4 with the first two changes,
-and in the exact precision also with a permanent throttle. Rounds of the default period were not run. `experiments/polled_links.patch` has the first two changes, for c054c603. The runs also made `ModelDisseminator.is_lagging` use the throttle's count.
+and in the exact precision also with a permanent throttle. Rounds of the default period were not run. `experiments/polled_links.patch` in c853500a has the first two changes, for c054c603. [Another design](thin-sites.md) has replaced it. The runs also made `ModelDisseminator.is_lagging` use the throttle's count.
 
 ## Gateways in proportion to the rate
 A priority for control traffic cannot help where control traffic itself fills the link. That traffic is per link, and the links are per gateway: in rounds of 2 s, each gateway received up to 16 KB/s and sent 2.

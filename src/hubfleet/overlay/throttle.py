@@ -119,7 +119,7 @@ class LinkThrottle:
             if self._is_feed_silent():
                 demand = Demand.PACED
             elif channel is self._feed:
-                demand = Demand.PACED if has_lagged else Demand.IMMEDIATE
+                demand = Demand.PACED if self.is_lagging() else Demand.IMMEDIATE
             else:
                 demand = Demand.MUTED
             if (message := LinkDemand(demand, has_lagged)) != state.sent:
