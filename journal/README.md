@@ -162,6 +162,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [One timeout was taken for a wrong MTU](interrupted-black-hole-diagnosis.md)
 - [Paths that drop only large packets](black-holes.md)
 - [Slow links, and link rates that are missing or wrong](slow-links.md)
+- [The control traffic of a thin site uses one link](thin-sites.md)
 - [The dials of a large site congest its slow link (fixed for 13 peers at 128 kbit/s)](dial-storm-of-a-large-site.md)
 - [Transport: mutual TLS on a non-blocking socket](transport.md)
 - [Uploads that never finished](very-slow-uploads.md)
