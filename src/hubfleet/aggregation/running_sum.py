@@ -20,6 +20,7 @@ from hubfleet.codec.chunks import Piece
 from hubfleet.model.arithmetic import BLOCK_LENGTH, allocate_buffer, round_to_float32
 from hubfleet.model.header import Array
 from hubfleet.model.layout import Coefficient, expand_coefficient
+from hubfleet.model.recycling import update_buffers
 from hubfleet.runtime.buffers import Buffer
 
 KeyT = TypeVar("KeyT")
@@ -58,6 +59,7 @@ class RunningSum(Generic[KeyT]):
     """The methods block, and are thread-safe."""
 
     def __init__(self, codec: VectorCodec, index: int) -> None:
+        update_buffers.release_pages()
         self.terms: dict[KeyT, _Term] = {}
         self.index = index
         self.byte_count = 0

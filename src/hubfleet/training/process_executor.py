@@ -21,6 +21,7 @@ import tomli_w
 from hubfleet.errors import ConfigurationError
 from hubfleet.model.arithmetic import allocate_buffer
 from hubfleet.model.layout import Layout
+from hubfleet.model.recycling import update_buffers
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.process_tree import kill_session
 from hubfleet.runtime.shared_stderr import shared_stderr
@@ -70,7 +71,7 @@ class _SharedFile:
 
     def read(self) -> Buffer:
         """Return a copy, which the trainer cannot change after the peer has hashed it."""
-        data = allocate_buffer(self._size)
+        data = update_buffers.allocate(self._size, allocate_buffer)
         with open(self.descriptor, "rb", closefd=False) as file:
             file.seek(0)
             if file.readinto(data) != self._size:

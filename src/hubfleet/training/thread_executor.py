@@ -3,8 +3,8 @@
 import asyncio
 from collections.abc import Callable
 
-from hubfleet.model.arithmetic import copy_buffer
 from hubfleet.model.layout import Layout
+from hubfleet.model.recycling import update_buffers
 from hubfleet.model.ties import copy_tied_values
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.training.fitting import LocalUpdate, TrainerError, compute_update, describe_error
@@ -36,7 +36,7 @@ class ThreadExecutor:
 
     def _fit(self, model: Buffer, context: FitContext) -> LocalUpdate | None:
         trainer = self._trainer = self._trainer or self._create_trainer()
-        private_model = copy_buffer(model)
+        private_model = update_buffers.copy_buffer(model)
         # Subtracting in place avoids a third model-sized buffer.
         output = private_model[len(self._layout.header) :] if self._layout.is_float32 else None
         update = compute_update(trainer, self._layout, context, model, private_model, output)

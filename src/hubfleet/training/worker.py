@@ -14,9 +14,9 @@ from pathlib import Path
 import msgspec
 
 from hubfleet.errors import InvalidUpdateError
-from hubfleet.model.arithmetic import copy_buffer
 from hubfleet.model.kinds import describe_contradiction
 from hubfleet.model.layout import Layout
+from hubfleet.model.recycling import BufferRecycler
 from hubfleet.training.fitting import RoundFailedError, compute_update, describe_error
 from hubfleet.training.loader import get_trainer_version, load_trainer
 from hubfleet.training.worker_messages import LENGTH_SIZE, Failed, Fit, Fitted, Ready, Start, encode_message
@@ -61,9 +61,11 @@ def _serve_requests(connection: socket.socket, model_fd: int, vector_fd: int) ->
     kinds = trainer.get_tensor_kinds() if hasattr(trainer, "get_tensor_kinds") else None
     warning = kinds and describe_contradiction(kinds, start.kinds, layout.tensor_ranges)
     connection.sendall(encode_message(Ready(get_trainer_version(start.trainer_spec), warning)))
+    recycler = BufferRecycler()
     while message := read_message():
         context = msgspec.msgpack.decode(message, type=Fit).context
-        private_model = model if getattr(trainer, "accepts_shared_weights", False) else copy_buffer(model)
+        is_shared = getattr(trainer, "accepts_shared_weights", False)
+        private_model = model if is_shared else recycler.copy_buffer(model)
         try:
             update = compute_update(trainer, layout, context, model, private_model, vector)
         except RoundFailedError as error:

@@ -12,6 +12,7 @@ from hubfleet.context import PeerContext
 from hubfleet.errors import ConflictError, InvalidUpdateError, NotFoundError, UnavailableError
 from hubfleet.ledger.record import LOST_REASON, MAX_SAMPLE_COUNT, Update, parse_update_key
 from hubfleet.model.layout import Layout
+from hubfleet.model.recycling import update_buffers
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import get_time
 from hubfleet.updates.drain import UpdateDrain
@@ -64,6 +65,8 @@ class Updates:
                 (await self._context.disk.run(encode_update)).manifest.updates[0]
             )
         step_ratio, previous_error = self._choose_step_ratio(), None
+        if step_ratio is None:  # The exact precision needs the memory for whole deltas.
+            update_buffers.release_pages()
         while True:
             try:
                 update_id = await self._store_update(base_round, sample_count, vector, metrics, step_ratio)

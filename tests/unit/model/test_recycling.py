@@ -1,9 +1,16 @@
 """A buffer's pages are reused, but never while any view of it exists."""
 
+import weakref
+
 import numpy as np
 import pytest
 
-from hubfleet.model.recycling import MIN_RECYCLED_BYTES, BufferRecycler
+from hubfleet.aggregation.encoding import VectorCodec
+from hubfleet.aggregation.running_sum import RunningSum
+from hubfleet.model.files import encode_weights
+from hubfleet.model.header import extract_header
+from hubfleet.model.layout import Layout
+from hubfleet.model.recycling import MIN_RECYCLED_BYTES, BufferRecycler, update_buffers
 
 SIZE = MIN_RECYCLED_BYTES
 
@@ -40,3 +47,41 @@ def test_view_keeps_its_content(create_view):
     recycler.allocate(SIZE)[:] = bytes(SIZE)
 
     assert bytes(view) == b"expected"
+
+
+def track_pages(references):
+    def allocate_pages(size):
+        references.append(weakref.ref(pages := np.empty(size, np.uint8)))
+        return pages.data
+
+    return allocate_pages
+
+
+def test_release_frees_idle_pages_and_those_in_use_with_their_last_view():
+    recycler, references = BufferRecycler(), []
+    used = recycler.allocate(SIZE, track_pages(references))
+    recycler.allocate(SIZE, track_pages(references))
+    assert all(item() is not None for item in references)
+
+    recycler.release_pages()
+    assert [item() is None for item in references] == [False, True]
+    del used
+    assert references[0]() is None
+
+
+@pytest.mark.parametrize("size", [8, SIZE, 4 * SIZE])
+def test_idle_pages_are_freed_when_the_model_gets_another_size(size):
+    recycler, references = BufferRecycler(max_size=3 * SIZE), []
+    recycler.allocate(3 * SIZE, track_pages(references))
+    recycler.allocate(size, track_pages(references))
+    assert [index for index, item in enumerate(references) if item() is not None] == [1] * (size == SIZE)
+
+
+def test_running_sum_releases_the_idle_update_buffer():
+    references, weights = [], {"weight": np.zeros(5000, np.float32)}
+    update_buffers.release_pages()
+    update_buffers.allocate(SIZE, track_pages(references))
+    assert references[0]() is not None
+
+    RunningSum(VectorCodec(Layout(extract_header(encode_weights(weights)), ())), 0)
+    assert references[0]() is None

@@ -36,7 +36,7 @@ from hubfleet.api.schema import (
 )
 from hubfleet.errors import InvalidUpdateError, NotFoundError, UnavailableError
 from hubfleet.ledger.record import MAX_SAMPLE_COUNT
-from hubfleet.model.recycling import allocate_small_pages
+from hubfleet.model.recycling import update_buffers
 from hubfleet.peer.peer import Peer
 from hubfleet.runtime.memory_limit import PEER_BUFFER_COUNT, ROUND_BUFFER_COUNT
 
@@ -248,7 +248,7 @@ def _check_body_size(size: int, max_bytes: int) -> None:
 
 async def _read_body(request: web.Request, slot: Slot, prefix: bytes, max_bytes: int) -> memoryview:
     """Read the rest of a body with or without Content-Length, up to max_bytes."""
-    body = memoryview(allocate_small_pages(request.content_length or max_bytes))
+    body = update_buffers.allocate(request.content_length or max_bytes)
     chunk, size = prefix, 0
     while chunk:
         _check_body_size(size + len(chunk), max_bytes)
