@@ -96,12 +96,13 @@ def run_rounds():
 def plant_rounding(monkeypatch, get_dither):
     """The planted rounding reports its true squared error, so only its bias can show it."""
 
-    def round_values(values, step, rng, codes):
+    def round_values(values, step, seed, codes):
+        rng = np.random.default_rng(list(seed))
         codes[:] = np.floor(values / step.size + get_dither(rng, len(values)))
         squared_error = float(np.square(codes * values.dtype.type(step.size) - values).sum())
         return quantization.RoundedValues(codes, squared_error, b"")
 
-    monkeypatch.setattr(quantization, "MIN_SUBTRACTIVE_STEP_RATIO", np.inf)
+    monkeypatch.setattr(quantization, "MIN_SUBTRACTIVE_VARIANCE_RATIO", np.inf)
     monkeypatch.setattr(quantization, "round_values", round_values)
 
 

@@ -34,6 +34,8 @@ class EncodedRun(NamedTuple):
     chunks: list[Buffer]
     checksum: Checksum | None
     """Of the decoded chunks, with the variances of this rounding alone. None if the values are unchanged."""
+    value_digests: Sequence[bytes] = ()
+    """Of the blocks of an update's values."""
 
 
 class EncodedUpdate(NamedTuple):
@@ -54,11 +56,16 @@ class VectorCodec:
     def encode_chunks(
         self, chunks: range, values: Buffer, rounding: Rounding | None, is_update: bool = False
     ) -> EncodedRun:
-        """Raises RoundingError. An update gets its first checksum, and loses its tied copies."""
+        """Raises RoundingError. An update gets its first checksum and its digests, and loses its tied copies."""
         encoded, checksum, is_measured = [], None, bool(rounding) or is_update
         cells = np.zeros((self.calculator.cell_count, 2))
         variances = np.zeros(len(self.chunk_codec.rounded_tensor_names))
+        raw_layout, value_digests = self.chunk_layout, []
         for index, part in zip(chunks, self.chunk_layout.split_chunks(chunks, values), strict=True):
+            if is_update:  # This pass brings part into the cache for the others.
+                value_digests += raw_layout.compute_digests(
+                    raw_layout.get_blocks(range(index, index + 1)), part
+                )
             chunk = self.chunk_codec.encode(index, part, rounding, clears_tied_copies=is_update)
             encoded.append(chunk.data)
             if is_measured and len(chunk.data):
@@ -66,17 +73,17 @@ class VectorCodec:
                 variances += chunk.variances
         if is_measured:
             checksum = Checksum.from_cells(cells, variances=variances)
-        return EncodedRun(encoded, checksum)
+        return EncodedRun(encoded, checksum, value_digests)
 
     def encode_update(
         self, key: UpdateKey, sample_count: int, vector: Buffer, metrics: Metrics, step_ratio: float | None
     ) -> EncodedUpdate:
         """The id and the norms are those of vector, whatever step_ratio. Raises InvalidUpdateError or RoundingError."""
         raw_layout, norms = self.chunk_layout, self.layout.measure_norms(vector)
-        digests = raw_layout.compute_digests(raw_layout.blocks, vector)
+        # No sum has two updates of one key.
+        rounding = Rounding(step_ratio, msgspec.msgpack.encode((key, sample_count))) if step_ratio else None
+        chunks, checksum, digests = self.encode_chunks(raw_layout.chunks, vector, rounding, is_update=True)
         update = Update(*key, sample_count, compute_update_digest(digests, sample_count))
-        rounding = Rounding(step_ratio, update.id.encode()) if step_ratio else None
-        chunks, checksum = self.encode_chunks(raw_layout.chunks, vector, rounding, is_update=True)
         assert checksum is not None
         manifest = Manifest.from_update(update, metrics, norms, checksum)
         chunk_layout = raw_layout.with_sizes([len(chunk) for chunk in chunks])
@@ -93,7 +100,7 @@ class VectorCodec:
             manifest = msgspec.structs.replace(
                 manifest, encoding_digests=(digest,), chunk_sizes=chunk_layout.chunk_sizes
             )
-        return EncodedUpdate(manifest, chunks, digests)
+        return EncodedUpdate(manifest, chunks, list(digests))
 
     def decode_chunks(self, chunks: range, encoded: Sequence[Buffer]) -> Buffer:
         """Return the values of chunks. Raises CorruptChunkError."""

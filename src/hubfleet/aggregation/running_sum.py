@@ -86,7 +86,7 @@ class RunningSum(Generic[KeyT]):
             for extent, raw_values, step, codes in pieces:
                 if codes is not None and extent in limits:
                     bound, min_step = limits[extent]
-                    limits[extent] = bound - weight * step * np.iinfo(codes.dtype).min, min(min_step, step)
+                    limits[extent] = bound + weight * step * 256**codes.itemsize / 2, min(min_step, step)
                 elif codes is not None or (
                     raw_values and not self._copy_raw_values(extent, raw_values, exact_values)
                 ):

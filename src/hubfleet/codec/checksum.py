@@ -35,6 +35,10 @@ BLOCK_LENGTH = 2**15
 """The values of the smallest chunk."""
 WEIGHT_SCALE = 2.0**-64
 """Keeps the projection of the largest float64 values finite."""
+MAX_PERIOD_COUNT = 16
+"""Of the codes that are added up before they meet their common weight."""
+MAX_EXACT_MAGNITUDE = 2.0**22 * WEIGHT_SCALE
+"""A weight has 32 significant bits, so below this every partial sum of its products with integers is exact."""
 
 
 class Checksum(msgspec.Struct, frozen=True, array_like=True):
@@ -91,6 +95,25 @@ def _list_pieces(offset: int, data: Buffer | list[Piece]) -> list[Piece]:
     return data if isinstance(data, list) else [Piece(range(offset, offset + len(data)), data)]
 
 
+def _fold_codes(codes: Array, dtype: type[np.integer]) -> Array:
+    """Return the sums, in dtype, of the codes that are whole periods apart and so have the same weight."""
+    total: Array = codes[:WEIGHT_PERIOD].astype(dtype, copy=len(codes) > WEIGHT_PERIOD)
+    for start in range(WEIGHT_PERIOD, len(codes), WEIGHT_PERIOD):
+        part = total[: len(codes) - start]
+        part += codes[start : start + WEIGHT_PERIOD]
+    return total
+
+
+def _measure_codes(codes: Array, weights: Array, magnitudes: Array) -> tuple[float, float]:
+    """Return the projection and the magnitude. BLAS adds only exact sums, since its order varies by processor."""
+    sizes = np.abs(codes, dtype=np.int16)
+    dtype = np.int16 if len(codes) <= WEIGHT_PERIOD or sizes.max() < 2**15 // MAX_PERIOD_COUNT else np.int32
+    codes, sizes = _fold_codes(codes, dtype), _fold_codes(sizes, dtype)
+    if (magnitude := magnitudes.dot(sizes)) < MAX_EXACT_MAGNITUDE:
+        return weights.dot(codes), magnitude
+    return (weights * codes).sum(), (magnitudes * sizes).sum()
+
+
 class ChecksumCalculator:
     """Measures and verifies the vectors of one layout. Immutable; every method is blocking and thread-safe."""
 
@@ -128,34 +151,38 @@ class ChecksumCalculator:
     def _iterate_blocks(
         self, pieces: Iterable[Piece], max_count: int
     ) -> Iterator[tuple[int, Array, float, slice]]:
-        """Yield the cell, the values or codes, the step and the indices of the weights of each block of pieces."""
+        """Yield the cell, the values or codes, the step and the indices of the weights of each block of pieces.
+
+        A block has up to max_count values. One of codes can have several periods, and has the indices of the first.
+        """
         for extent, raw_values, step, codes in pieces:
             offset = extent.start
+            limit = max_count if codes is None else MAX_PERIOD_COUNT * WEIGHT_PERIOD
             for values in self.layout.split_range(offset, raw_values) if codes is None else [codes]:
                 while len(values):
                     run = bisect.bisect_right(self._run_offsets, offset) - 1
                     size = self.layout.get_value_size(offset)
-                    count = min(len(values), (self._run_offsets[run + 1] - offset) // size, max_count)
+                    count = min(len(values), (self._run_offsets[run + 1] - offset) // size, limit)
                     first = offset // size % WEIGHT_PERIOD
-                    yield self._run_cells[run], values[:count], step, slice(first, first + count)
+                    stop = first + (count if codes is None else min(count, WEIGHT_PERIOD))
+                    yield self._run_cells[run], values[:count], step, slice(first, stop)
                     values, offset = values[count:], offset + count * size
 
     def measure_range(self, offset: int, data: Buffer | list[Piece]) -> Array:
         """Return the cells of data, the range of a vector from offset. The cells of its pieces add up to them.
 
-        Ids cover the cells, and the order of a sum in BLAS depends on the processor. So it sums only codes, whose
-        products with weights of 32 bits add up exactly at step ratios from 0.1.
+        Ids cover the cells, so they are the same on every processor.
         """
         cells, (weights, magnitudes, _) = np.zeros((self.cell_count, 2)), _generate_weights()
         with np.errstate(all="ignore"):
             for cell, values, step, indices in self._iterate_blocks(
                 _list_pieces(offset, data), WEIGHT_PERIOD
             ):
-                values = values.astype(np.float64)
                 if step:
-                    cells[cell, 0] += step * values.dot(weights[indices])
-                    cells[cell, 1] += step * np.abs(values, out=values).dot(magnitudes[indices])
+                    projection, magnitude = _measure_codes(values, weights[indices], magnitudes[indices])
+                    cells[cell] += step * projection, step * magnitude
                 else:
+                    values = values.astype(np.float64)
                     values *= weights[indices]
                     cells[cell] += values.sum(), np.abs(values, out=values).sum()
         return cells
@@ -196,6 +223,8 @@ class ChecksumCalculator:
             for float32_cells in (~self._are_float64, np.zeros(self.cell_count, bool)):
                 projections = np.zeros(self.cell_count)
                 for cell, values, step, indices in self._iterate_blocks(pieces, BLOCK_LENGTH):
+                    if step and len(values) > WEIGHT_PERIOD:
+                        values = _fold_codes(values, np.int16 if values.itemsize == 1 else np.int32)
                     if float32_cells[cell]:
                         projection = float(float32_weights[indices].dot(values)) * WEIGHT_SCALE
                     else:

@@ -24,7 +24,7 @@ from hubfleet.codec.quantization import Rounding, Step
 from hubfleet.model.arithmetic import allocate_buffer
 from hubfleet.model.header import Array
 from hubfleet.model.layout import Layout
-from hubfleet.runtime.buffers import Buffer, compute_digest
+from hubfleet.runtime.buffers import Buffer
 
 MAX_EXACT_VALUE_COUNT = 4096
 """A tensor of up to this many values is never rounded."""
@@ -58,6 +58,17 @@ class EncodedChunk(NamedTuple):
     """The sum of the squared rounding errors, for each of ChunkCodec.rounded_tensor_names."""
 
 
+class _ChunkPieces(NamedTuple):
+    bounds: list[int]
+    """The offsets in the chunk of its pieces and of its end."""
+    first_words: Array
+    """The index of each piece, in units of 4 bytes."""
+    tensor_indices: dict[int, int]
+    """For each piece that a Rounding applies to, its index in ChunkCodec.rounded_tensor_names."""
+    copies: list[int]
+    """The pieces of Layout.tied_copies."""
+
+
 class ChunkCodec:
     """Immutable; every method is blocking and thread-safe. A result can share the memory of an argument."""
 
@@ -74,13 +85,19 @@ class ChunkCodec:
         self._are_copies = np.array([name in layout.tied_copies for name in ranges], bool)
         self._list_pieces = functools.cache(self._find_pieces)
 
-    def _find_pieces(self, index: int) -> tuple[slice, list[int]]:
-        """Return the tensors of a chunk, and the offsets in it of their pieces and of its end."""
+    def _find_pieces(self, index: int) -> _ChunkPieces:
         start, stop = index * self.chunk_size, min((index + 1) * self.chunk_size, self.layout.vector_size)
         if not 0 <= start < stop:
             raise CorruptChunkError(f"a vector of {self.layout.vector_size} bytes has no chunk {index}")
         first, last = np.searchsorted(self._starts, [start + 1, stop]).tolist()
-        return slice(first - 1, last), [0, *(self._starts[first:last] - start).tolist(), stop - start]
+        bounds = [0, *(self._starts[first:last] - start).tolist(), stop - start]
+        indices = self._rounded_indices[first - 1 : last].tolist()
+        return _ChunkPieces(
+            bounds,
+            np.array(bounds[:-1], np.intp) // 4,
+            {piece: item for piece, item in enumerate(indices) if item >= 0},
+            np.flatnonzero(self._are_copies[first - 1 : last]).tolist(),
+        )
 
     def split_ranges(self, chunks: range, variances: bytes | None = None) -> tuple[list[range], list[range]]:
         """Return the bytes of each piece that a Rounding applies to, and those of each run of other pieces.
@@ -89,10 +106,9 @@ class ChunkCodec:
         """
         edges = [chunks.start * self.chunk_size]
         for index in chunks if variances != b"" else ():
-            tensors, bounds = self._list_pieces(index)
-            indices = self._rounded_indices[tensors]
-            for piece in np.flatnonzero(indices >= 0).tolist():
-                if variances is None or np.frombuffer(variances, "<f8")[indices[piece]]:
+            bounds, _, tensor_indices, _ = self._list_pieces(index)
+            for piece, tensor_index in tensor_indices.items():
+                if variances is None or np.frombuffer(variances, "<f8")[tensor_index]:
                     edges += [index * self.chunk_size + item for item in bounds[piece : piece + 2]]
         edges.append(min(chunks.stop * self.chunk_size, self.layout.vector_size))
         ranges = list(itertools.starmap(range, itertools.pairwise(edges)))
@@ -102,13 +118,15 @@ class ChunkCodec:
         size = self.layout.get_value_size(index * self.chunk_size + start)
         return np.frombuffer(data, f"<f{size}", (stop - start) // size, start)
 
-    def _find_nonzero_pieces(self, index: int, values: Buffer, bounds: list[int]) -> Array:
-        words, indices = np.frombuffer(values, "<u4"), np.array(bounds[:-1]) // 4
-        if (words[indices] << 1).all():  # The first value of each piece decides, unless it is 0.
-            return np.ones(len(indices), bool)
+    def _classify_pieces(self, index: int, values: Buffer, first_words: Array) -> list[int]:
+        """Return _RAW or _ZERO for each piece."""
+        # The first value of each piece decides, unless it is 0.
+        if np.count_nonzero(np.frombuffer(values, "<u4")[first_words] << 1) == len(first_words):
+            return [_RAW] * len(first_words)
         float64_section, float32_section = self.layout.split_range(index * self.chunk_size, values)
         is_nonzero = np.concatenate([(float64_section != 0).repeat(2), float32_section != 0])
-        return np.logical_or.reduceat(is_nonzero, indices)
+        table: list[int] = np.where(np.logical_or.reduceat(is_nonzero, first_words), _RAW, _ZERO).tolist()
+        return table
 
     def encode(
         self,
@@ -122,53 +140,47 @@ class ChunkCodec:
 
         With clears_tied_copies, a tensor that Layout.finish_addition overwrites with its tied original becomes zero.
         """
-        tensors, bounds = self._list_pieces(index)
+        bounds, first_words, tensor_indices, copies = self._list_pieces(index)
         assert len(values) == bounds[-1], f"chunk {index} has {bounds[-1]} bytes, not {len(values)}"
-        is_kept = self._find_nonzero_pieces(index, values, bounds)
-        is_cleared = is_kept & self._are_copies[tensors] & clears_tied_copies
-        table = np.where(is_kept & ~is_cleared, _RAW, _ZERO).astype("<u2")
+        table = self._classify_pieces(index, values, first_words)
+        cleared = [piece for piece in copies if table[piece] == _RAW and clears_tied_copies]
+        for piece in cleared:
+            table[piece] = _ZERO
         source, variances = memoryview(values), np.zeros(len(self.rounded_tensor_names))
-        steps: dict[int, Step] = {}
-        if rounding:
-            for piece in np.flatnonzero((table == _RAW) & (self._rounded_indices[tensors] >= 0)).tolist():
-                inputs = self._get_values(index, source, *bounds[piece : piece + 2])
-                if step := quantization.choose_step(inputs, rounding.step_ratio):
-                    steps[piece], table[piece] = step, _encode_step(step)
-        offset = index * self.chunk_size
-        if (is_raw := (table == _RAW).all()) or not table.any():
+        offset, side_data = index * self.chunk_size, []
+        codes, code_count = np.empty(len(values) // 4 if rounding else 0, np.int16), 0
+        codes_by_start: dict[int, tuple[float, Array]] = {}
+        for piece, tensor_index in tensor_indices.items():
+            if not rounding or table[piece] != _RAW:
+                continue
+            inputs = self._get_values(index, source, *bounds[piece : piece + 2])
+            if step := quantization.choose_step(inputs, rounding.step_ratio):
+                seed = rounding.seed + (offset + bounds[piece]).to_bytes(8, "little")
+                rounded = quantization.round_values(inputs, step, seed, codes[code_count:][: len(inputs)])
+                table[piece], variances[tensor_index] = _encode_step(step), rounded.squared_error
+                codes_by_start[bounds[piece]] = step.size, rounded.codes
+                side_data.append(rounded.side_data)
+                code_count += len(inputs)
+        if (is_raw := table.count(_RAW) == len(table)) or not any(table):
             data = values if is_raw else b""
             return EncodedChunk(data, [Piece(range(offset, offset + len(values)), data)], variances)
 
         pieces, encoded_codes = [], b""
-        codes_by_start: dict[int, tuple[float, Array]] = {}
-        if rounding and steps:
-            rng = np.random.Generator(np.random.SFC64([int.from_bytes(compute_digest(rounding.seed)), index]))
-            codes, code_count = np.empty(len(values) // 4, np.int16), 0
-            side_data = []
-            for piece, step in steps.items():
-                inputs = self._get_values(index, source, *bounds[piece : piece + 2])
-                piece_codes, code_count = codes[code_count:][: len(inputs)], code_count + len(inputs)
-                rounded = quantization.round_values(inputs, step, rng, piece_codes)
-                variances[self._rounded_indices[tensors][piece]] = rounded.squared_error
-                codes_by_start[bounds[piece]] = step.size, rounded.codes
-                side_data.append(rounded.side_data)
-            encoded_codes = entropy.encode_codes(codes[:code_count])
-            if any(side_data):
-                side_frame = entropy.compress_frame(b"".join(side_data))
-                encoded_codes = b"".join([_SIDE_HEADER.pack(len(side_frame)), side_frame, encoded_codes])
-        for kind, start, stop in _iterate_runs(table.tolist(), bounds):
+        if code_count:
+            encoded_codes = _join_side_data(b"".join(side_data), entropy.encode_codes(codes[:code_count]))
+        for kind, start, stop in _iterate_runs(table, bounds):
             extent, raw_values = (
                 range(offset + start, offset + stop),
                 source[start:stop] if kind == _RAW else b"",
             )
             pieces.append(Piece(extent, raw_values, *codes_by_start.get(start, (0.0, None))))
-        frame = entropy.compress_frame(table.tobytes())
+        frame = entropy.compress_frame(struct.pack(f"<{len(table)}H", *table))
         header = _HEADER.pack(len(frame), len(encoded_codes))
         data = b"".join([header, frame, encoded_codes, *(item.raw_values for item in pieces)])
         if len(data) >= len(
             values
         ):  # A lossless raw chunk is values itself, including the sign of each zero.
-            data = self.join_pieces(pieces) if steps or is_cleared.any() else values
+            data = self.join_pieces(pieces) if code_count or cleared else values
         return EncodedChunk(data, pieces, variances)
 
     def decode(self, index: int, data: Buffer) -> Buffer:
@@ -191,7 +203,7 @@ class ChunkCodec:
 
     def decode_pieces(self, index: int, data: Buffer) -> list[Piece]:
         """Like decode, but the codes are not multiplied by their steps."""
-        (_, bounds), offset = self._list_pieces(index), index * self.chunk_size
+        bounds, offset = self._list_pieces(index).bounds, index * self.chunk_size
         if len(data) in (0, bounds[-1]):
             return [Piece(range(offset, offset + bounds[-1]), data)]
         if not _HEADER.size < len(data) < bounds[-1]:
@@ -243,6 +255,13 @@ def _decode_step_size(kind: int) -> float:
     if not quantization.MIN_STEP <= size <= quantization.MAX_STEP:
         raise ValueError(f"the step {size:g} is out of range")
     return size
+
+
+def _join_side_data(side_data: bytes, encoded_codes: bytes) -> bytes:
+    if not side_data:
+        return encoded_codes
+    frame = entropy.compress_frame(side_data)
+    return b"".join([_SIDE_HEADER.pack(len(frame)), frame, encoded_codes])
 
 
 def _split_side_data(data: memoryview, size: int) -> tuple[memoryview, memoryview]:

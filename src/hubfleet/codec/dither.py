@@ -8,7 +8,8 @@ The side data of such a piece is one little-endian uint16 per window, and then o
 """
 
 import functools
-from collections.abc import Iterator
+import struct
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -47,36 +48,51 @@ def generate_table() -> DitherTable:
     )
 
 
-def count_windows(value_count: int) -> int:
+@functools.cache
+def _generate_terms(dtype: type[np.integer]) -> tuple[Array, Array]:
+    """Return the factor of a stored code, and the level. Operands of one dtype need no buffered cast."""
+    table = generate_table()
+    return (LEVEL_COUNT * table.signs).astype(dtype), table.levels.astype(dtype, copy=False)
+
+
+def _count_windows(value_count: int) -> int:
     return -(-value_count // WINDOW_LENGTH)
 
 
-def iterate_windows(value_count: int, starts: Array) -> Iterator[tuple[slice, slice]]:
+def draw_windows(value_count: int, seed: bytes) -> tuple[Sequence[int], list[float]]:
+    """Return the start of each window, and a uniform number in [0, 1 / PERIOD) to add to its fractions."""
+    count = _count_windows(value_count)
+    integers = struct.unpack(f"<{count}H{count}I", blake3(seed).digest(6 * count))
+    return integers[:count], [item / (PERIOD * 2**32) for item in integers[count:]]
+
+
+def iterate_windows(value_count: int, starts: Sequence[int]) -> Iterator[tuple[slice, slice]]:
     """Yield the indices of each block, and those of its window in the table."""
-    for index, start in zip(range(0, value_count, WINDOW_LENGTH), starts.tolist(), strict=True):
+    for index, start in zip(range(0, value_count, WINDOW_LENGTH), starts, strict=True):
         length = min(WINDOW_LENGTH, value_count - index)
         yield slice(index, index + length), slice(start, start + length)
 
 
 def measure_side_data(value_count: int) -> int:
-    return 2 * count_windows(value_count) + -(-value_count // 8)
+    return 2 * _count_windows(value_count) + -(-value_count // 8)
 
 
-def encode_side_data(starts: Array, is_zero: Array) -> bytes:
-    return starts.astype("<u2").tobytes() + np.packbits(is_zero).tobytes()
+def encode_side_data(starts: Sequence[int], is_zero: Array) -> bytes:
+    return struct.pack(f"<{len(starts)}H", *starts) + np.packbits(is_zero).tobytes()
 
 
 def subtract_dither(stored_codes: Array, side_data: Buffer) -> Array:
     """Return the values of a subtractive piece in steps, as int8 if they surely fit and otherwise as int16."""
-    table, count = generate_table(), len(stored_codes)
-    starts = np.frombuffer(side_data, "<u2", count_windows(count))
+    starts = struct.unpack_from(f"<{_count_windows(count := len(stored_codes))}H", side_data)
     fits_int8 = stored_codes.min() >= -_MAX_INT8_CODE and stored_codes.max() <= _MAX_INT8_CODE
-    codes: Array = stored_codes.astype(np.int8 if fits_int8 else np.int16)
-    codes *= LEVEL_COUNT
+    dtype = np.int8 if fits_int8 else np.int16
+    codes: Array = stored_codes.astype(dtype)
+    factors, levels = _generate_terms(dtype)
     for block, window in iterate_windows(count, starts):
         part = codes[block]
-        part *= table.signs[window]
-        part -= table.levels[window]
-    if (zero_bits := np.frombuffer(side_data, np.uint8, offset=starts.nbytes)).max():
+        part *= factors[window]
+        part -= levels[window]
+    zero_bits = np.frombuffer(side_data, np.uint8, offset=2 * len(starts))
+    if np.count_nonzero(zero_bits):
         codes *= np.unpackbits(~zero_bits, count=count).view(np.int8)
     return codes

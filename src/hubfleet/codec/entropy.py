@@ -39,6 +39,9 @@ def compress_frame(data: Buffer) -> bytes:
     return _contexts.compressor.compress(data)
 
 
+_EMPTY_FRAME = compress_frame(b"")
+
+
 def decompress_frame(frame: Buffer, size: int) -> bytes:
     """Raises ValueError unless frame has size bytes. No more than those are allocated."""
     try:
@@ -56,15 +59,18 @@ def encode_codes(codes: Array) -> bytes:
     bit_count = next(count for count, limit in _MAX_MEAN_SQUARE_BY_BIT_COUNT.items() if mean_square <= limit)
     escape, part_count = 2**bit_count - 1, 8 // bit_count
     shifted = (codes + escape // 2).view(np.uint16)  # A code below the range wraps around to above it.
-    indices = np.flatnonzero(shifted >= escape)
-    parts = np.zeros((part_count, -(-len(codes) // part_count)), np.uint8)
-    parts.reshape(-1)[: len(codes)] = shifted
-    parts.reshape(-1)[indices] = escape
+    parts = np.empty((part_count, -(-len(codes) // part_count)), np.uint8)
+    symbols, escaped_frame = parts.reshape(-1), _EMPTY_FRAME
+    symbols[: len(codes)], symbols[len(codes) :] = shifted, 0
+    if shifted.max() >= escape:
+        (indices,) = (shifted >= escape).nonzero()
+        symbols[indices] = escape
+        escaped_frame = compress_frame(codes[indices].astype("<i2").view(np.uint8).reshape(-1, 2).T.tobytes())
     for index in range(1, part_count):
-        parts[0] |= parts[index] * np.uint8(1 << bit_count * index)
+        parts[index] *= np.uint8(1 << bit_count * index)
+        parts[0] |= parts[index]
     frame = compress_frame(parts[0].data)
-    byte_planes = codes[indices].astype("<i2").view(np.uint8).reshape(-1, 2).T.tobytes()
-    return b"".join([_HEADER.pack(bit_count, len(frame)), frame, compress_frame(byte_planes)])
+    return b"".join([_HEADER.pack(bit_count, len(frame)), frame, escaped_frame])
 
 
 def decode_codes(data: memoryview, count: int) -> Array:
@@ -78,18 +84,26 @@ def decode_codes(data: memoryview, count: int) -> Array:
     packed = np.frombuffer(
         decompress_frame(data[_HEADER.size : frame_end], -(-count // part_count)), np.uint8
     )
-    parts = np.empty((part_count, len(packed)), np.uint8)
-    parts[0] = packed
-    for index in range(1, part_count):  # Unlike a shift of bytes, their division is vectorized.
-        np.floor_divide(packed, np.uint8(1 << bit_count * index), out=parts[index])
-    parts[:-1] &= escape
-    symbols = parts.reshape(-1)[:count]
-    indices = np.flatnonzero(symbols == escape)
-    low, high = np.frombuffer(decompress_frame(data[frame_end:], 2 * len(indices)), np.uint8).reshape(2, -1)
-    escaped = (high.astype(np.uint16) << 8 | low).view(np.int16)
-    symbols -= escape // 2
-    codes: Array = symbols.view(np.int8)
-    if not np.array_equal(low.view(np.int8), escaped):
+    symbols = _unpack_symbols(packed, bit_count)[:count]
+    codes: Array = (symbols - np.uint8(escape // 2)).view(np.int8)
+    if data[frame_end:] == _EMPTY_FRAME and symbols.max() < escape:
+        return codes
+    (indices,) = (symbols == escape).nonzero()
+    byte_planes = np.frombuffer(decompress_frame(data[frame_end:], 2 * len(indices)), np.uint8)
+    escaped = byte_planes.reshape(2, -1).T.copy().view("<i2").reshape(-1)
+    if escaped.min(initial=0) < -128 or escaped.max(initial=0) > 127:
         codes = codes.astype(np.int16)
     codes[indices] = escaped
     return codes
+
+
+def _unpack_symbols(packed: Array, bit_count: int) -> Array:
+    if bit_count == 8:
+        return packed
+    parts, mask = np.empty((8 // bit_count, len(packed)), np.uint8), np.uint8(2**bit_count - 1)
+    np.bitwise_and(packed, mask, out=parts[0])
+    for index in range(1, len(parts)):  # Unlike a shift of bytes, their division is vectorized.
+        np.floor_divide(packed, np.uint8(1 << bit_count * index), out=parts[index])
+    if len(parts) > 2:
+        parts[1:-1] &= mask
+    return parts.reshape(-1)

@@ -6,6 +6,7 @@ A subtractive rounding has that sixth for any values, with fewer bits. See journ
 """
 
 import math
+import struct
 from typing import NamedTuple
 
 import numpy as np
@@ -32,15 +33,13 @@ MIN_AVERAGED_VALUE_COUNT = 1024
 MIN_STEP, MAX_STEP = 2.0**-50, 2.0**50
 """Between these, the square of a step is a normal float32."""
 MAX_CODE = 2**14
-MIN_SUBTRACTIVE_STEP_RATIO = 0.1
-"""Below it, the codes would be too large for an exact checksum."""
 _LOCAL_STEP_RATIOS = (UPDATE_STEP_RATIO, RELAY_STEP_RATIO)
 """Never subtractive. Inside a site, codes that fit 8 bits save a relay more than fewer bytes would."""
 MIN_SUBTRACTIVE_VARIANCE_RATIO = 0.15
 """Values with a smaller error are sparse or mostly tiny, and a subtractive rounding would add to it."""
 _SUBTRACTIVE_STEP_FACTOR = math.sqrt(2 / (dither.LEVEL_COUNT**2 + 1))
 """The variance of a subtractive rounding is (LEVEL_COUNT^2 + 1) / 12 squared steps. With this factor it stays 1/6."""
-_STEP_MASK = np.uint32(0xFFFF0000)
+_FLOAT32 = struct.Struct("<f")
 _MAX_RESIDUAL_STEPS = 1 + 2.0**-7
 """Above 1, since a float32 code of up to MAX_CODE is itself rounded."""
 
@@ -88,8 +87,7 @@ def choose_step(values: Array, step_ratio: float) -> Step | None:
         return None
     variance_ratio, subtractive_step = _estimate_variance_ratio(values, step), step * _SUBTRACTIVE_STEP_FACTOR
     if (
-        step_ratio >= MIN_SUBTRACTIVE_STEP_RATIO
-        and step_ratio not in _LOCAL_STEP_RATIOS
+        step_ratio not in _LOCAL_STEP_RATIOS
         and variance_ratio >= MIN_SUBTRACTIVE_VARIANCE_RATIO
         and subtractive_step >= MIN_STEP
         and math.sqrt(len(values)) <= MAX_CODE * step_ratio * _SUBTRACTIVE_STEP_FACTOR
@@ -101,7 +99,8 @@ def choose_step(values: Array, step_ratio: float) -> Step | None:
 
 
 def _truncate_step(step: float) -> float:
-    return float((np.float32(step).view(np.uint32) & _STEP_MASK).view(np.float32))
+    truncated: float = _FLOAT32.unpack(bytes(2) + _FLOAT32.pack(step)[2:])[0]
+    return truncated
 
 
 def scale_codes(codes: Array, step: float, output: Array) -> None:
@@ -109,22 +108,22 @@ def scale_codes(codes: Array, step: float, output: Array) -> None:
     output *= step
 
 
-def round_values(values: Array, step: Step, rng: np.random.Generator, stored_codes: Array) -> RoundedValues:
+def round_values(values: Array, step: Step, seed: bytes, stored_codes: Array) -> RoundedValues:
     """Fill the int16 stored_codes. A zero stays zero. Raises RoundingError.
 
     The upper 16 bits of a value's dither come from a random window of a table, and the lower bits are drawn once per
     block. So each dither is uniform, and independent of those of any other rounding.
     """
     table, count = dither.generate_table(), len(values)
-    lower_bits, starts = np.modf(rng.random(dither.count_windows(count)) * dither.PERIOD)
-    starts, buffer = starts.astype(np.uint16), np.empty(min(count, dither.WINDOW_LENGTH), values.dtype)
+    starts, lower_bits = dither.draw_windows(count, seed)
+    buffer = np.empty(min(count, dither.WINDOW_LENGTH), values.dtype)
     level_count = dither.LEVEL_COUNT if step.is_subtractive else 1
     windows = list(dither.iterate_windows(count, starts))
-    for (block, window), fraction in zip(windows, lower_bits.tolist(), strict=True):
+    for (block, window), fraction in zip(windows, lower_bits, strict=True):
         scratch, block_codes = buffer[: block.stop - block.start], stored_codes[block]
         np.multiply(values[block], 1 / (level_count * step.size), out=scratch)
         scratch += table.fractions[window]
-        scratch += fraction / dither.PERIOD
+        scratch += fraction
         block_codes[:] = np.rint(scratch, out=scratch)
         if step.is_subtractive:
             block_codes *= table.signs[window]

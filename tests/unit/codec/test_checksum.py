@@ -19,7 +19,7 @@ from hubfleet.codec.checksum import (
     _generate_weights,
     combine_checksums,
 )
-from hubfleet.codec.chunks import ChunkCodec
+from hubfleet.codec.chunks import ChunkCodec, Piece
 from hubfleet.codec.quantization import Rounding
 from hubfleet.dissemination.evaluation import ModelBuilder
 from hubfleet.dissemination.model_buffer import ModelBuffer
@@ -248,3 +248,25 @@ def test_checksum_of_codes_equals_the_exact_sum_of_their_products(step_ratio):
 
     expected = [piece.step * math.fsum(products), piece.step * math.fsum(np.abs(products))]
     assert calculator.measure_range(0, chunk.pieces).tolist() == [expected]
+
+
+@pytest.mark.parametrize(
+    "count", [1, WEIGHT_PERIOD + 1, 5 * WEIGHT_PERIOD - 1, 16 * WEIGHT_PERIOD, 17 * WEIGHT_PERIOD + 5]
+)
+@pytest.mark.parametrize(
+    ("dtype", "code"), [("i1", 1), ("i1", -128), ("i2", 2047), ("i2", -2048), ("i2", 2**14)]
+)
+def test_codes_of_several_periods_have_the_checksum_of_their_values(count, dtype, code):
+    """Equal codes are the worst case for the overflow of their sum."""
+    offset, codes = 4 * 1001, np.full(count, code, dtype)
+    codes[count // 2] = 0
+    layout = create_calculator({"weight": np.zeros(1001 + count, np.float32)}).layout
+    calculator, values = ChecksumCalculator(layout, 2**22), codes * np.float32(0.375)
+    pieces = [Piece(range(offset), b""), Piece(range(offset, layout.vector_size), b"", 0.375, codes)]
+    checksum = calculator.compute_checksum(bytes(offset) + values.tobytes())
+
+    error = calculator.measure_range(0, pieces) - checksum.cells
+    assert np.abs(error).max() <= 1e-13 * checksum.cells[0, 1]
+    assert not calculator.find_wrong_offsets(checksum, 0, pieces)
+    codes[-1000:] = -1
+    assert calculator.find_wrong_offsets(checksum, 0, pieces) == {0}

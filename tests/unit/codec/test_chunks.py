@@ -150,9 +150,7 @@ def test_size_is_within_8_percent_of_the_entropy(step_ratio):
     values = np.random.default_rng(2).standard_t(5.5, 2**17).astype(np.float32)
     _, size, _ = transfer_vector(create_codec({"a": values}), values.tobytes(), Rounding(step_ratio, b""))
     codes = np.empty(len(values), np.int16)
-    quantization.round_values(
-        values, quantization.choose_step(values, step_ratio), np.random.default_rng(0), codes
-    )
+    quantization.round_values(values, quantization.choose_step(values, step_ratio), b"", codes)
     assert 8 * size / len(values) < 1.08 * measure_entropy(codes)
 
 
@@ -181,7 +179,7 @@ def test_subtractive_rounding_is_unbiased_over_all_windows():
 @pytest.mark.parametrize("peak", [17, 18, 2000])
 def test_subtraction_does_not_overflow_at_the_limit_of_8_bits(peak):
     table, codes = dither.generate_table(), np.resize(np.array([peak, -peak, 0], np.int16), 999)
-    side_data = dither.encode_side_data(np.array([5]), np.zeros(len(codes), bool))
+    side_data = dither.encode_side_data([5], np.zeros(len(codes), bool))
     expected = dither.LEVEL_COUNT * codes.astype(int) * table.signs[5:1004] - table.levels[5:1004]
     assert np.array_equal(dither.subtract_dither(codes, side_data), expected)
 

@@ -100,7 +100,7 @@ def test_roundings_of_one_batch_stay_within_half_of_its_norm_and_within_the_grow
             CHANGE_STEP_RATIO,
         ):
             step, codes = choose_step(rounded, step_ratio), np.empty(value_count, np.int16)
-            rounded = round_values(rounded, step, rng, codes).codes * np.float32(step.size)
+            rounded = round_values(rounded, step, rng.bytes(8), codes).codes * np.float32(step.size)
         assert np.linalg.norm(rounded - values) < 0.5 * np.linalg.norm(values)
         assert np.linalg.norm(rounded) < MAX_NORM_GROWTH * np.linalg.norm(values)
 
@@ -110,7 +110,7 @@ def test_error_of_values_with_few_magnitudes_is_at_most_that_of_smooth_values(se
     rng = np.random.default_rng(seed)
     values = rng.choice(rng.standard_normal(2 + seed % 3), 65_536).astype(np.float32)
     step, codes = choose_step(values, SITE_STEP_RATIO), np.empty(len(values), np.int16)
-    assert round_values(values, step, rng, codes).squared_error < 0.18 * values.dot(values)
+    assert round_values(values, step, rng.bytes(8), codes).squared_error < 0.18 * values.dot(values)
 
 
 @pytest.mark.parametrize(("name", "error"), [("bias", 1e-6), ("variance", 1e-6), ("kernel", 0.1)])
