@@ -47,6 +47,8 @@ class Coordinator:
         self._previous = previous
         self._is_running = True
         self._loss_report_time = get_time() + context.settings.failure_timeout
+        self._lost_peers = 0
+        """The latest Heartbeat.lost_peers."""
         self._shard_requests: list[asyncio.Task[None]] = []
         self._early_requests: dict[int, asyncio.Task[Shard]] = {}
         """By hub, the requests for the latest content that were sent before its confirmation."""
@@ -167,11 +169,16 @@ class Coordinator:
 
     def _report_lost_peers(self, heartbeat: Heartbeat) -> bytes | None:
         """Return Heartbeat.lost_peers. The bitmap has 500 bytes for 4,000 peers, so most heartbeats omit it."""
-        now = get_time()
-        if now < self._loss_report_time or not heartbeat.has_quorum:
+        now, unreachable_peers = get_time(), self.round.assignment.unreachable_peers
+        if not heartbeat.has_quorum:
             return None
-        self._loss_report_time = now + SEARCH_HEARTBEATS * self._context.heartbeat_interval
-        return encode_bitmap(self._ledger.record.live_peers & ~self.round.liveness.get_live_peers(now))
+        lost_peers = self._ledger.record.live_peers & ~self.round.liveness.get_live_peers(now)
+        if now >= self._loss_report_time:
+            self._loss_report_time = now + SEARCH_HEARTBEATS * self._context.heartbeat_interval
+        elif (lost_peers := lost_peers & (unreachable_peers | self._lost_peers)) == self._lost_peers:
+            return None
+        self._lost_peers = lost_peers
+        return encode_bitmap(lost_peers)
 
     def _has_expired_update(self) -> bool:
         return any(condition == Condition.EXPIRED_UPDATE for _, condition, _ in self.notice_times)

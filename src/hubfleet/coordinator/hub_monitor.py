@@ -117,6 +117,7 @@ class HubMonitor:
         if not is_refuted and liveness.check_count == check_count:
             self._round.assignment.unreachable_peers |= context.roster.bitmap & ~liveness.reached_peers
             liveness.expire_unchecked_peers()
+            self._round.request_heartbeat()  # It carries the lost peers.
             self._changed.notify()
 
     async def _back_off_if_alive(self, suspect: int) -> None:

@@ -238,6 +238,9 @@ class Round:
 
     def start_liveness_check(self) -> None:
         self.liveness.start_check()
+        self.request_heartbeat()
+
+    def request_heartbeat(self) -> None:
         self._next_heartbeat_time = -math.inf
 
     def check_collecting(self, plan_id: int) -> None:
