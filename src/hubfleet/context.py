@@ -159,10 +159,11 @@ class PeerContext:
 
     def is_in_site(self, peer_id: int) -> bool:
         """Return whether peer_id is in this peer's site."""
-        return self.get_site(peer_id) == self.member.site
+        member = self.ledger.roster.all_by_id.get(peer_id)
+        return member is not None and member.site == self.member.site
 
     def get_site(self, peer_id: int) -> str | None:
-        member = self.roster.all_by_id.get(peer_id)
+        member = self.ledger.roster.all_by_id.get(peer_id)
         return member.site if member else None
 
     @property
@@ -251,7 +252,7 @@ class PeerContext:
 
     def get_access(self, peer_id: int, key_generation: int, is_provisional: bool = False) -> Access:
         roster = self.ledger.roster
-        if self._is_id_taken:
+        if self._joining and self._is_id_taken:
             return Access.UNKNOWN  # The other end would take this peer's answers for those of the member.
         if peer_id in roster.by_id:
             if is_generation_accepted(key_generation, is_provisional, roster.get_key_generation(peer_id)):

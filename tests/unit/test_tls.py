@@ -428,3 +428,25 @@ async def test_port_is_exclusive_but_reusable_after_close(fleet):
 def test_missing_credentials_name_the_file(tmp_path):
     with pytest.raises(ConfigurationError, match=r"ca\.crt"):
         TlsNetwork("127.0.0.1:1", tmp_path / "ca.crt", tmp_path / "peer.crt", tmp_path / "peer.key")
+
+
+@run_on_uvloop
+async def test_idle_connection_reports_progress_again_in_both_directions(fleet):
+    client, server = await fleet.start_endpoint(), await fleet.start_endpoint()
+    with await asyncio.to_thread(client.dial_blocking, server) as tls_socket:
+        tls_socket.sendall(encode_preamble() + encode_prefix(0, 0))
+        connection, _, _ = await server.frames.get()
+
+        def is_idle():
+            return not connection.poll_frame_progress() and not connection._may_have_unacknowledged
+
+        await wait_until(is_idle)
+        tls_socket.sendall(encode_prefix(0, 2) + b"x")
+        await wait_until(connection.poll_frame_progress)
+        assert not connection.poll_frame_progress()
+        tls_socket.sendall(b"y")
+        await server.frames.get()
+
+        await wait_until(is_idle)
+        connection.send(b"", bytes(MAX_PAYLOAD_BYTES))  # The receiver reads nothing, so most stays unsent.
+        await wait_until(connection.poll_frame_progress)

@@ -123,14 +123,16 @@ class BlackHoleDetector:
             self._next_diagnosis_times[peer_id] = now + DIAL_DIAGNOSIS_TIMEOUT_FACTOR * self._get_timeout()
             self._start_diagnosis(peer_id, None)
 
-    def deliver_when_trusted(self, channel: Channel, deliver: Callable[[], None]) -> None:
-        """Call deliver, which handles a notification of channel, now or after a padded probe has passed."""
+    def may_deliver(self, channel: Channel) -> bool:
+        """Return whether a notification of channel is handled at once. Otherwise it goes to defer_delivery."""
+        return channel not in self._deferred and self.is_trusted(channel)
+
+    def defer_delivery(self, channel: Channel, deliver: Callable[[], None]) -> None:
+        """Call deliver, which handles a notification of channel, after a padded probe has passed."""
         if (deferred := self._deferred.get(channel)) is not None:
             deferred.append(deliver)
             if len(deferred) > MAX_DEFERRED_COUNT:
                 channel.close()
-        elif self.is_trusted(channel):
-            deliver()
         else:
             self._deferred[channel] = [deliver]
             self._tasks.spawn(self._deliver_deferred(channel))

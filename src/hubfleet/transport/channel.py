@@ -116,9 +116,9 @@ class Channel:
 
     def send_frame(self, header: bytes, payload: Buffer = b"") -> None:
         if self.is_open:
-            self.sent_time = get_time()
-            self._counters.sent_bytes += len(header) + len(payload)
-            self._counters.sent_bytes_by_peer[self.peer_id] += len(header) + len(payload)
+            self.sent_time, size = get_time(), len(header) + len(payload)
+            self._counters.sent_bytes += size
+            self._counters.sent_bytes_by_peer[self.peer_id] += size
             self._counters.sent_message_count += 1
             self.connection.send(header, payload)
 

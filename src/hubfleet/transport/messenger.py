@@ -71,12 +71,13 @@ class _Service:
         all to sender: otherwise the bottleneck is the downlink of their receivers. Those to other sites do not count
         for a sender in this site, which may have no other source.
         """
+        if self.free_slot_count == 0 or not (self.sheds_load and self.draining_replies):
+            return self.free_slot_count == 0
         oldest_time = get_time() - CONGESTION_SECONDS
         receivers = [peer_id for peer_id, time in self.draining_replies if time < oldest_time]
         if receivers and is_in_site(sender):
             receivers = list(filter(is_in_site, receivers))
-        is_congested = max(len(set(receivers)), receivers.count(sender)) >= CONGESTED_REPLY_COUNT
-        return self.free_slot_count == 0 or (self.sheds_load and is_congested)
+        return max(len(set(receivers)), receivers.count(sender)) >= CONGESTED_REPLY_COUNT
 
 
 class Messenger:
@@ -183,14 +184,15 @@ class Messenger:
             for channel in list(self._channels.values()):
                 if channel.connection.poll_frame_progress():
                     channel.progress_time = now
-                self.black_holes.check_progress(channel)
+                if channel.unanswered_time < now:
+                    self.black_holes.check_progress(channel)
                 # The requester sends keepalives too: the reply may still be queued at an otherwise idle sender.
                 if channel.is_busy:
                     if now - channel.sent_time > self.request_timeout / 4:
                         channel.send_keepalive()
                 elif now - max(channel.received_time, channel.progress_time) > idle_timeout:
                     channel.close()
-                elif self._is_through_nat(channel) and now - channel.sent_time > self.request_timeout:
+                elif now - channel.sent_time > self.request_timeout and self._is_through_nat(channel):
                     channel.send_keepalive()  # The other end sends none, so the idle timeout still applies here.
 
     def _is_through_nat(self, channel: Channel) -> bool:
@@ -210,9 +212,9 @@ class Messenger:
             return
         is_member = self.admission.check_channel(channel)
         if channel.is_open:
-            channel.received_time = get_time()
-            self.counters.received_bytes += len(header) + len(payload)
-            self.counters.received_bytes_by_peer[channel.peer_id] += len(header) + len(payload)
+            channel.received_time, size = get_time(), len(header) + len(payload)
+            self.counters.received_bytes += size
+            self.counters.received_bytes_by_peer[channel.peer_id] += size
         try:
             envelope = self._envelope_decoder.decode(header)
             if envelope.type_name == EpochNotice.__name__ and self.admission.admit_message(channel):
@@ -220,20 +222,22 @@ class Messenger:
                     channel, msgspec.msgpack.decode(envelope.body, type=EpochNotice)
                 )
                 return
+            is_notification = envelope.kind is Kind.NOTIFICATION
+            is_request = not is_notification and envelope.kind is Kind.REQUEST
             if not channel.is_open or (
                 not is_member
-                and envelope.kind in (Kind.NOTIFICATION, Kind.REQUEST)
+                and (is_notification or is_request)
                 and not self.accepts_unknown_sender(channel, envelope.type_name)
             ):
                 return
-            if envelope.kind == Kind.NOTIFICATION:
+            if is_notification:
                 decoder, handler = self._subscriptions[envelope.type_name]
                 message = decoder.decode(envelope.body)
-            elif envelope.kind == Kind.REQUEST:
+            elif is_request:
                 service = self._services[envelope.type_name]
                 message = service.decoder.decode(envelope.body)
                 serve_request = service.handler
-                if isinstance(message, Forward) and message.target == self._peer_id:
+                if type(message) is Forward and message.target == self._peer_id:
                     service = self._services.get(message.type_name, service)  # For its slots.
             elif envelope.kind != Kind.KEEPALIVE:
                 channel.resolve(envelope, payload)
@@ -241,21 +245,16 @@ class Messenger:
             logger.warning("closing the connection to peer %d: malformed frame: %r", channel.peer_id, error)
             channel.close()
             return
-        if envelope.kind == Kind.NOTIFICATION:
+        if is_notification:
             if not self.admission.admit_message(channel):
                 channel.close()  # The protocols recover from a lost connection, but not from a gap in one.
-            elif isinstance(message, (Denied, VerifyConnections)):
+            elif self.black_holes.may_deliver(channel) or isinstance(message, (Denied, VerifyConnections)):
                 handler(channel, message)
             else:
-                self.black_holes.deliver_when_trusted(channel, lambda: handler(channel, message))
-        elif envelope.kind == Kind.REQUEST:
-            is_usable = not isinstance(message, (Probe, GetLossCount)) and self.black_holes.is_trusted(
-                channel
-            )
-            # No dial can replace the pooled connection of an outbound-only peer that has lost power.
-            is_pooled = self._directory.is_dialable(channel.peer_id) and self._find_pooled(channel.peer_id)
-            if is_usable and not channel.is_link and not is_pooled:
-                self._pool[channel.peer_id] = channel
+                self.black_holes.defer_delivery(channel, partial(handler, channel, message))
+        elif is_request:
+            if not channel.is_link and self._pool.get(channel.peer_id) is not channel:
+                self._pool_inbound_channel(channel, message)
             if service.is_busy(
                 channel.peer_id, self._directory.is_in_site
             ) or not self.admission.admit_message(channel):
@@ -265,6 +264,13 @@ class Messenger:
             channel.served_request_count += 1
             get_reply = partial(serve_request, channel.peer_id, message, payload)
             self._tasks.spawn(self._send_reply(channel, envelope.request_id, service, get_reply))
+
+    def _pool_inbound_channel(self, channel: Channel, request: Message) -> None:
+        is_usable = not isinstance(request, (Probe, GetLossCount)) and self.black_holes.is_trusted(channel)
+        # No dial can replace the pooled connection of an outbound-only peer that has lost power.
+        is_pooled = self._directory.is_dialable(channel.peer_id) and self._find_pooled(channel.peer_id)
+        if is_usable and not is_pooled:
+            self._pool[channel.peer_id] = channel
 
     def on_close(self, connection: Connection) -> None:
         if channel := self._channels.pop(connection, None):
@@ -440,11 +446,13 @@ class Messenger:
         channel = self._pool.get(peer_id)
         if channel is None or not channel.is_open or channel.has_timed_out:
             return None
+        if channel.is_busy:
+            return channel
         # An outbound-only peer sends keepalives. Without this limit, each route to a dead one would cost a timeout.
         max_idle_seconds = (
             MAX_REUSE_SECONDS if self._directory.is_dialable(peer_id) else 2 * self.request_timeout
         )
-        return channel if channel.is_busy or get_time() - channel.received_time < max_idle_seconds else None
+        return channel if get_time() - channel.received_time < max_idle_seconds else None
 
     def _find_fallback_link(self, peer_id: int) -> Channel | None:
         """Return a link to a peer that cannot be dialled. Otherwise links carry no payloads, which delay heartbeats."""

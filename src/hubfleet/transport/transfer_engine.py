@@ -56,7 +56,7 @@ class TransferEngine:
             self._overdue_times[source] = get_time()
 
     def has_slow_port(self, source: int) -> bool:
-        return get_time() - self._overdue_times.get(source, -math.inf) < SLOW_PORT_SECONDS
+        return source in self._overdue_times and get_time() - self._overdue_times[source] < SLOW_PORT_SECONDS
 
     def get_uplink(self, target: int) -> Pacer:
         return self.lan_uplink if self._is_in_site(target) else self.wan_uplink
