@@ -7,10 +7,12 @@ import pytest
 
 from hubfleet.ledger.roster import Settings
 from hubfleet.overlay.election import Status
+from hubfleet.peer.training_schedule import HISTORY_LENGTH
 from hubfleet.runtime.tasks import get_time
 from simulator import Simulation, Site
 from simulator.large_fleet import scale_flow_control
 from simulator.runner import FIRST_TIMED_TRAINING_SEED, run_seed
+from simulator.traffic import record_transfers
 from tests.simulation.fleets import create_config, run_to_round, wait_for_updates
 from tests.simulation.test_bootstrap import run_until_durable
 from tests.simulation.test_membership import submit_change
@@ -143,6 +145,19 @@ def test_slow_site_with_a_hung_trainer_uploads_before_the_fleets_flush():
         simulation.workload.fixed_training_times[straggler] = HUNG_SECONDS
         assert_prompt_round(simulation, 3, others[:18], TOLERANCE_SECONDS + 18.0)
         assert_prompt_round(simulation, 3, others[18:], TOLERANCE_SECONDS + 18.0 + 24.0)
+
+
+def test_slow_site_uploads_once_if_a_trainer_exceeds_the_tolerance_by_its_ordinary_variation():
+    """Its upload takes 8 s."""
+    with run_fleet((*SMALL_SITES, Site(3, 10.0, 1000.0)), model_bytes=10e6) as simulation:
+        site, training_times = simulation.hosts[6:], simulation.workload.fixed_training_times
+        simulation.wait_for_round(2)
+        site[0].peer.schedule.durations.extend([60.0] * HISTORY_LENGTH)
+        training_times[site[0]] = 60.0 + TOLERANCE_SECONDS + 4.0
+        transfers = record_transfers(simulation)
+
+        assert len(measure_latencies(simulation, 3)) == len(simulation.hosts)
+        assert sum(item.size for item in transfers if item.source in site and item.is_shard) < 1.1
 
 
 def test_box_that_lost_power_between_rounds_does_not_delay_its_site():

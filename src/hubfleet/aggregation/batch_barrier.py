@@ -31,8 +31,9 @@ ENCODING_HEARTBEATS = 0.5  # About the time to sum and encode a batch.
 class Contribution(enum.IntEnum):
     NONE = 0
     TRAINING = 1
-    IN_TRANSIT = 2
-    AT_RELAY = 3
+    FINISHING = 2  # A training that has not outlasted its ordinary variation.
+    IN_TRANSIT = 3
+    AT_RELAY = 4
 
 
 class _Threshold:
@@ -99,17 +100,18 @@ class BatchBarrier:
         context, open_time = self._context, self._current_plan.open_time
         # A second copy in another site is on a hub, so the acknowledgement includes the upload.
         is_remote = len(context.site_peer_ids) == 1 or context.settings.has_remote_acknowledgement
-        upload_seconds = 0.0 if is_remote else self._transfers.estimate_site_seconds()
-        lead_seconds = self._compute_lead_seconds(upload_seconds)
+        site_seconds = self._transfers.estimate_site_seconds()
+        upload_seconds = 0.0 if is_remote else site_seconds
+        lead_seconds = upload_seconds - self._compute_delay_seconds(site_seconds)
         if not open_time <= self._current_plan.deadline < math.inf:
             return lead_seconds
         latest_time = self._get_upload_deadline(upload_seconds) - context.settings.tolerance_seconds
         return max(lead_seconds, open_time - latest_time)
 
-    def _compute_lead_seconds(self, upload_seconds: float) -> float:
-        """The boxes of slow sites have the longest latencies, so they aim a little later than the others."""
+    def _compute_delay_seconds(self, upload_seconds: float) -> float:
+        """Return how long after the opening a typical upload should end. Slow sites have the longest latencies."""
         settings = self._context.settings
-        return max(0.0, upload_seconds - min(settings.heartbeat_interval, settings.tolerance_seconds / 2))
+        return min(upload_seconds, settings.heartbeat_interval, settings.tolerance_seconds / 2)
 
     def list_missing(
         self, base_round: int, is_root: bool, has_arrived: Callable[[UpdateKey], bool]
@@ -147,13 +149,13 @@ class BatchBarrier:
                 await run_until_first(
                     wait_for_arrivals(),
                     self._wait_for_deadline(threshold),
+                    self._wait_for_site_flush(threshold),
                     self._wait_for_early_flush(base_round, has_majority, threshold, arrived),
                     self._probe(base_round, tree, expected, threshold, arrived),
                 )
         finally:
-            if (
-                self._expected.get(base_round) is expected
-            ):  # A cancelled call can end after its successor began.
+            # A cancelled call can end after its successor began.
+            if self._expected.get(base_round) is expected:
                 del self._expected[base_round]
 
     async def _wait_for_early_flush(
@@ -171,10 +173,8 @@ class BatchBarrier:
         await arrived.wait_until(has_majority)
         if base_round != self._flushed_round:  # The late updates do not wait for each other.
             await current_plan.published.wait_until(lambda: current_plan.flush_time < math.inf)
-            self._flushed_round, encoding_seconds = (
-                base_round,
-                ENCODING_HEARTBEATS * context.heartbeat_interval,
-            )
+            self._flushed_round = base_round
+            encoding_seconds = ENCODING_HEARTBEATS * context.heartbeat_interval
             threshold.raise_to(Contribution.IN_TRANSIT)
             await asyncio.sleep(encoding_seconds)
             threshold.raise_to(Contribution.AT_RELAY)
@@ -189,21 +189,26 @@ class BatchBarrier:
                 time if time > start_time else start_time + FILL_SHARE * upload_seconds
                 for time in (self._get_upload_deadline(upload_seconds), current_plan.flush_time)
             )
-            if (seconds := min(deadline, flush_time, self._get_site_flush_time(start_time)) - now) <= 0:
+            if (seconds := min(deadline, flush_time) - now) <= 0:
                 break
             await current_plan.published.wait(min(seconds, PROBE_HEARTBEATS * context.heartbeat_interval))
         threshold.raise_to(Contribution.IN_TRANSIT)
         # An update in transit that misses the batch needs a further upload.
         await asyncio.sleep(min(deadline - now, max(context.settings.progress_window, upload_seconds)))
 
-    def _get_site_flush_time(self, start_time: float) -> float:
+    async def _wait_for_site_flush(self, threshold: _Threshold) -> None:
         """Timed trainers hand in one upload before the opening, so a slow site cannot wait for the fleet's flush."""
-        context, transfers = self._context, self._transfers
-        time = self._current_plan.open_time + context.settings.tolerance_seconds
-        time -= self._compute_lead_seconds(
-            min(transfers.get_stated_seconds(), transfers.estimate_site_seconds())
-        )
-        return time if self.is_training_timed and start_time < time else math.inf
+        context, transfers, start_time = self._context, self._transfers, get_time()
+        while True:
+            upload_seconds = min(transfers.get_stated_seconds(), transfers.estimate_site_seconds())
+            lead_seconds = upload_seconds - self._compute_delay_seconds(upload_seconds)
+            time = self._current_plan.open_time + context.settings.tolerance_seconds - lead_seconds
+            seconds = time - get_time() if self.is_training_timed and start_time < time else math.inf
+            if seconds <= 0:
+                break
+            await self._current_plan.published.wait(seconds)
+        threshold.raise_to(Contribution.FINISHING)
+        await asyncio.sleep(max(context.settings.progress_window, transfers.estimate_wan_seconds()))
 
     def _get_upload_deadline(self, upload_seconds: float) -> float:
         """Return the latest start of an upload that ends before the plan's deadline."""
@@ -233,12 +238,12 @@ class BatchBarrier:
                 self._routes.suspect(peer_id, error, start_time)
                 return Contribution.NONE
 
-        async def check_sender(owner: int) -> bool:
+        async def check_sender(owner: int, min_answer: Contribution) -> bool:
             answer = await ask_peer(owner, owner)
             for relay in tree.list_relays(owner):
-                if answer < threshold.value and relay not in self._routes.get_skipped():
+                if answer < min_answer and relay not in self._routes.get_skipped():
                     answer = await ask_peer(relay, owner)
-            if answer >= threshold.value:
+            if answer >= min_answer:
                 return True
             if owner in expected:
                 expected.remove(owner)
@@ -248,10 +253,12 @@ class BatchBarrier:
         await threshold.wait_above(Contribution.TRAINING, FIRST_PROBE_HEARTBEATS * context.heartbeat_interval)
         width = 2
         while expected:
-            skipped, asked_value = self._routes.get_skipped(), threshold.value
+            skipped, min_answer = self._routes.get_skipped(), threshold.value
             expected[:] = [peer_id for peer_id in expected if peer_id not in skipped]
-            if any(await run_concurrently([check_sender(peer_id) for peer_id in expected[:width]])):
-                await threshold.wait_above(asked_value, PROBE_HEARTBEATS * context.heartbeat_interval)
+            if any(
+                await run_concurrently([check_sender(peer_id, min_answer) for peer_id in expected[:width]])
+            ):
+                await threshold.wait_above(min_answer, PROBE_HEARTBEATS * context.heartbeat_interval)
             else:
                 width = min(2 * width, MAX_PROBE_WIDTH)
 

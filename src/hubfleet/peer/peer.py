@@ -255,6 +255,8 @@ class Peer:
         is_expected = (
             is_able and self._skipped_round < base_round and (is_next or self._is_training(base_round))
         )
+        if is_expected and self.schedule.is_finishing(base_round, get_time()):
+            return Contribution.FINISHING
         return Contribution.TRAINING if is_expected else Contribution.NONE
 
     def _can_forward(self, key: UpdateKey) -> bool:

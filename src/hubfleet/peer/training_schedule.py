@@ -72,3 +72,9 @@ class TrainingSchedule:
             and now < self.start_time + SPREAD_FACTOR * long_seconds
             and self.start_time + typical_seconds < deadline
         )
+
+    def is_finishing(self, base_round: int, now: float) -> bool:
+        """Return whether a training on base_round is within ORDINARY_VARIATION of its typical end."""
+        typical_seconds, _, _ = self._estimate_durations()
+        excess_seconds = now - self.start_time - typical_seconds
+        return base_round == self._base_round and abs(excess_seconds) < ORDINARY_VARIATION * typical_seconds

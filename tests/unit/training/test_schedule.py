@@ -27,6 +27,23 @@ def test_variation_inside_the_tolerance_needs_no_margin():
     assert create_schedule([63, 66, 69]).estimate_lead_seconds(SETTINGS) == 66
 
 
+def test_ordinary_variation_needs_no_margin_at_a_short_period():
+    schedule = create_schedule([61, 62, 63, 64, 69])
+    assert 63.8 < schedule.estimate_lead_seconds(Settings(round_period=130.0)) < 65
+
+
+def test_extreme_durations_within_the_ordinary_variation_count_for_the_typical_one():
+    assert create_schedule([54, *[64] * 9, 66, 66]).estimate_lead_seconds(SETTINGS) == 62
+
+
+@pytest.mark.parametrize(("now", "is_finishing"), [(10.0, False), (35.0, True), (49.0, True), (51.0, False)])
+def test_training_is_finishing_near_its_typical_end(now, is_finishing):
+    schedule = create_schedule([40])
+    schedule.record_start(7, 0.0)
+    assert schedule.is_finishing(7, now) == is_finishing
+    assert not schedule.is_finishing(8, now)
+
+
 def test_two_hung_trainings_do_not_move_the_start():
     assert create_schedule([*[30] * 18, 150, 3000]).estimate_lead_seconds(SETTINGS) == 30
 
