@@ -253,9 +253,9 @@ class Relay:
             if not group[1] or not self._is_idle(group):
                 continue
             is_root = self._is_root(group)
-            tree = self._routes.get_tree(group[0])
-            expected = set(tree.order if is_root else tree.list_senders()) - self._routes.get_skipped()
-            if not all((item, group[0]) in keys or self._has_arrived((item, group[0])) for item in expected):
+            if self._batch_barrier.list_missing(
+                group[0], is_root, lambda key: key in keys or self._has_arrived(key)
+            ):
                 continue
             inputs = self._list_waiting(group) + [item for item in arriving if self._get_group(item) == group]
             inputs, current = self._group_inputs(inputs)[0], self._speculative_outputs.get(group)
