@@ -18,10 +18,13 @@ from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.vector_store import Entry, VectorKind, VectorStore
 from hubfleet.aggregation.weighted_sum import WeightedSum
 from hubfleet.context import PeerContext
-from hubfleet.runtime.tasks import Signal, get_time
+from hubfleet.runtime.tasks import Signal, get_time, run_until_first
 from hubfleet.updates.replica_locator import FAN_OUT_HEARTBEATS, ReplicaLocator
 
 logger = logging.getLogger(__name__)
+
+OFFER_INTERVAL_HEARTBEATS = 1.5
+"""An owner waits one heartbeat after the response to its previous offer."""
 
 
 class ReplicaRepair:
@@ -54,8 +57,21 @@ class ReplicaRepair:
             offer_time, timeout = entry.used_time, self._context.settings.failure_timeout
             await asyncio.sleep(offer_time + timeout - get_time())
             if entry.used_time == offer_time:
-                await self.ensure_other_copy(entry)
+                await run_until_first(self.ensure_other_copy(entry), self._wait_for_repeated_offers(entry))
                 await asyncio.sleep(timeout)
+
+    async def _wait_for_repeated_offers(self, entry: Entry) -> int | None:
+        """Return the owner once it offers entry every heartbeat again. A further copy would only occupy the uplink.
+
+        A single offer shows nothing, since an owner whose own copy is insufficient makes one too.
+        """
+        offer_count, owner = 0, entry.manifest.updates[0].peer
+        while offer_count < 2:
+            offer_time = entry.used_time
+            await asyncio.sleep(OFFER_INTERVAL_HEARTBEATS * self._context.heartbeat_interval)
+            is_offered = entry.used_time != offer_time and entry.other_replica == owner
+            offer_count = offer_count + 1 if is_offered else 0
+        return owner
 
     async def ensure_other_copy(
         self, entry: Entry, excluded: Collection[int] = (), may_copy: bool = True
