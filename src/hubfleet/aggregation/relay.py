@@ -58,6 +58,13 @@ class _Output:
     is_delivered: bool = False
 
 
+def _is_same_vector(admitted: Manifest, offered: Manifest) -> bool:
+    """The provisional manifest of a forwarded update has another id, since it lacks chunk sizes."""
+    if admitted.is_derived or offered.is_derived:
+        return admitted.id == offered.id
+    return (admitted.batch, admitted.encoding_digests) == (offered.batch, offered.encoding_digests)
+
+
 class Relay:
     def __init__(
         self,
@@ -129,7 +136,7 @@ class Relay:
             for key in manifest.keys
             if key in self._taken
             or self._is_separated_from(key, manifest)
-            or (key in self._admitted and self._admitted[key].manifest.id != manifest.id)
+            or (key in self._admitted and not _is_same_vector(self._admitted[key].manifest, manifest))
         ]
 
     def _is_separated_from(self, key: UpdateKey, manifest: Manifest) -> bool:
