@@ -69,7 +69,7 @@ class FileSystem:
 
     def count_used_bytes(self) -> int:
         inodes = {inode for entries in self._directories.values() for inode in entries.values()}
-        return sum(len(inode.data) for inode in inodes)
+        return sum(inode.used_bytes for inode in inodes)
 
     def create_inode(self, data: bytes = b"", is_directory: bool = False) -> Inode:
         """Return an inode with a new identity, durable content and no name."""
@@ -199,7 +199,7 @@ class FileSystem:
         """Change the content of a file in place, keeping its identity."""
         inode = self.get_file(path)
         is_synced = inode.is_durable
-        inode.data = data
+        inode.data, inode.holes = data, ()
         inode.is_corrupt = True
         if is_synced:
             inode.durable_data = inode.data

@@ -26,6 +26,12 @@ class Inode:
     """Like st_ctime, it advances with each write, link, unlink and rename."""
     lost_ranges: tuple[range, ...] = ()
     """The bytes that a failed fsync marked clean without writing them. A write makes its pages dirty again."""
+    holes: tuple[range, ...] = ()
+    """The bytes that no write has reached. They take no space, as in the file of a hub's shard."""
+
+    @property
+    def used_bytes(self) -> int:
+        return len(self.data) - sum(map(len, self.holes))
 
     @property
     def is_durable(self) -> bool:
@@ -33,28 +39,31 @@ class Inode:
 
     def write(self, offset: int, data: bytes) -> None:
         stop = offset + len(data)
+        if self.holes or offset > len(self.data):
+            self.holes = _subtract_range((*self.holes, range(len(self.data), offset)), offset, stop)
         self.data = self.data[:offset].ljust(offset, b"\0") + data + self.data[stop:]
         if self.lost_ranges and data:
             start, stop = offset - offset % PAGE_BYTES, stop + -stop % PAGE_BYTES
-            parts = (
-                part
-                for lost in self.lost_ranges
-                for part in (
-                    range(lost.start, min(lost.stop, start)),
-                    range(max(lost.start, stop), lost.stop),
-                )
-            )
-            self.lost_ranges = tuple(filter(None, parts))
+            self.lost_ranges = _subtract_range(self.lost_ranges, start, stop)
+
+    def count_writable_bytes(self, offset: int, size: int, free_bytes: int) -> int:
+        """Return how many of size bytes from offset can be written before they have taken free_bytes."""
+        for item in (*self.holes, range(len(self.data), offset + size)):
+            unallocated = range(max(item.start, offset), min(item.stop, offset + size))
+            if len(unallocated) > free_bytes:
+                return unallocated[free_bytes] - offset
+            free_bytes -= len(unallocated)
+        return size
 
     def replace_content(self, data: bytes) -> None:
         self.data = self.durable_data = data
-        self.lost_ranges = ()
+        self.lost_ranges = self.holes = ()
 
     def sync(self) -> None:
         if not self.is_durable:
             self.durable_data = _intern_content(self._revert_lost_ranges())
             if self.durable_data == self.data:
-                self.replace_content(self.durable_data)
+                self.data, self.lost_ranges = self.durable_data, ()
 
     def fail_sync(self) -> None:
         """Linux reports a writeback error once, and leaves the pages clean and readable."""
@@ -88,6 +97,15 @@ class Inode:
         offsets = range(0, len(self.data), TORN_BLOCK_BYTES)
         data = b"".join(rng.choice(versions)[offset : offset + TORN_BLOCK_BYTES] for offset in offsets)
         return data[: rng.choice((len(data), rng.randint(len(self.durable_data), len(data))))]
+
+
+def _subtract_range(ranges: tuple[range, ...], start: int, stop: int) -> tuple[range, ...]:
+    parts = (
+        part
+        for item in ranges
+        for part in (range(item.start, min(item.stop, start)), range(max(item.start, stop), item.stop))
+    )
+    return tuple(filter(None, parts))
 
 
 @lru_cache(maxsize=256)
