@@ -62,7 +62,7 @@ async def measure_hub(layout: Layout, hub: int, irregular_count: int, seed: int,
     context = mock.Mock(peer_id=0, disk=LocalDisk(directory), tasks=TaskOwner(), settings=Settings())
     context.ledger.record = record
     store, published = VectorStore(context, layout, mock.Mock(), print, print), []
-    reducer = ShardReducer(context, store, lambda number, first, chunks: published.extend(chunks))
+    reducer = ShardReducer(context, mock.Mock(), store, lambda number, first, chunks: published.extend(chunks))
     await store.load()
     codec, chunk_count = store.codec, len(store.chunk_layout.chunks)
     shard = range(hub * chunk_count // SHARD_COUNT, (hub + 1) * chunk_count // SHARD_COUNT)
@@ -75,7 +75,7 @@ async def measure_hub(layout: Layout, hub: int, irregular_count: int, seed: int,
     terms = tuple(((share, share), item.id) for share, item in shares)
     checksum = combine_checksums([(share, item.get_checksum()) for share, item in shares])
     groups = ((((0, chunk_count),), terms),)
-    request = ReduceShard(1, shard.start, len(shard), groups, checksum, None, CHANGE_STEP_RATIO)
+    request = ReduceShard(1, shard.start, len(shard), groups, checksum, CHANGE_STEP_RATIO)
 
     async def receive_batch(manifest: Manifest, chunks: list[Any]) -> None:
         entry = store.open_entry(manifest, VectorKind.SHARD)
