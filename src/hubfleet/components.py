@@ -6,6 +6,7 @@ from hubfleet.aggregation.reduction import ShardReducer
 from hubfleet.aggregation.relay import Relay
 from hubfleet.aggregation.replica_client import ReplicaClient
 from hubfleet.aggregation.routes import Routes
+from hubfleet.aggregation.shard_admission import ShardAdmission
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.aggregation.vector_store import VectorStore
 from hubfleet.archive.archive import Archive
@@ -57,9 +58,11 @@ class PeerComponents:
             context, layout, current_plan, state.report_error, state.request_save
         )
         self.routes = routes = Routes(context, links, current_plan)
+        shard_admission = ShardAdmission(context, vector_store, current_plan)
         transfers = Transfers(
             context,
             vector_store,
+            shard_admission,
             lambda: state.storage_error is None,
             state.changed,
             lambda: state.fence is not None,
@@ -139,7 +142,7 @@ class PeerComponents:
             disseminator,
             is_disk_full=archive.is_too_full_for_round,
             list_archived_rounds=lambda: tuple(archive.confirmed_rounds),
-            lacks_vector_space=vector_store.lacks_space,
+            lacks_vector_space=shard_admission.lacks_hub_space,
             list_pending_rounds=lambda: [entry.manifest.base_round for entry in self.replicator.list_own()],
         )
 

@@ -30,7 +30,6 @@ def mark_known_issue(reason, strict=True):
     return pytest.mark.xfail(strict=strict, raises=AssertionError, reason=reason)
 
 
-@mark_known_issue("a hub admits every batch, and is replaced at ENOSPC", strict=False)
 def test_backlog_of_8_updates_per_box_is_included_in_time_on_disks_of_the_documented_size(monkeypatch):
     """The manual asks for 10 models, a reserve of 32, and the archive, which is 3 models here."""
     monkeypatch.setattr(Workload, "_run_trainer", lambda workload, host: asyncio.sleep(0))
@@ -59,7 +58,6 @@ def test_backlog_of_8_updates_per_box_is_included_in_time_on_disks_of_the_docume
         assert len(checker.included_rounds) == 8 * len(hosts)
 
 
-@mark_known_issue("a hub bounds the count of its WriteBlocks requests, not their bytes", strict=False)
 def test_payloads_that_60_sites_send_to_one_hub_fit_in_its_working_memory(monkeypatch):
     """The model has 16 MB, and the hub's disk is slower than the links."""
     sites = (Site(1), *[Site(1, is_outbound_only=True)] * 59)

@@ -98,6 +98,8 @@ class BatchAdmission:
         """Likewise, for the updates that have the latest round as their base."""
         self.separated_peers = separated_peers
         """The bitmap of the peers whose updates are accepted only as batches of one."""
+        self.has_full_hub = False
+        """A hub admits no further batch. See ReportFullHub."""
         self._ledger = ledger
         self._layout = layout
         self._owners: dict[UpdateKey, bytes] = {}

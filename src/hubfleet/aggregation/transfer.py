@@ -5,7 +5,7 @@ import math
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
 from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import dataclass
-from typing import Any, NoReturn
+from typing import Annotated, Any, NoReturn
 from weakref import WeakKeyDictionary, WeakSet
 
 import msgspec
@@ -14,6 +14,8 @@ from hubfleet.aggregation.authorship import verify_signatures
 from hubfleet.aggregation.manifest import Manifest
 from hubfleet.aggregation.manifest_patch import ManifestPatch, apply_patch, create_patch, strip_chunks
 from hubfleet.aggregation.progress import HUNG_COUNT, BusyTimer, RelayProgress
+from hubfleet.aggregation.receive_window import ReceiveWindows, SendWindow
+from hubfleet.aggregation.shard_admission import ShardAdmission, ShardDeferredError, UploadId
 from hubfleet.aggregation.site_tree import FAN_IN
 from hubfleet.aggregation.vector_store import Entry, VectorKind, VectorStore
 from hubfleet.aggregation.weighted_sum import WeightedSum
@@ -47,6 +49,8 @@ class Offer(Message, frozen=True):
     """See WeightedSum.stream_id. Empty for an update."""
     patch: ManifestPatch | None = None
     """If set, manifest is provisional, and a patch in a later WriteBlocks makes it final."""
+    shard_bytes: Annotated[int, msgspec.Meta(ge=0)] = 0
+    """The estimated size of the chunks that a shard owner is to hold."""
 
 
 class RemovalOffer(Offer, frozen=True):
@@ -61,10 +65,14 @@ class OfferReply(Message, frozen=True):
     """The RelayProgress count for the vector's base round."""
     site_upload: tuple[int, float] | None = None
     """See Transfers.site_upload."""
+    window_bytes: int = 0
+    """See ReceiveWindows."""
+    is_deferred: bool = False
+    """See ShardAdmission."""
 
 
 class WriteBlocks(Message, frozen=True):
-    """Blocks of an offered vector, from first_block on, as the payload. Answered with whether it is complete."""
+    """Blocks of an offered vector, from first_block on, as the payload. Answered with a WriteReply."""
 
     manifest_id: bytes
     """The stream id, if the offered manifest was provisional."""
@@ -73,6 +81,11 @@ class WriteBlocks(Message, frozen=True):
     block_count: int
     """Can be 0 with a patch."""
     patch: ManifestPatch | None = None
+
+
+class WriteReply(Message, frozen=True):
+    is_stored: bool
+    window_bytes: int = 0
 
 
 @dataclass
@@ -91,11 +104,16 @@ class _Session:
             self.described_count = None if patch.final_digest else count
 
 
+def _get_window_key(sender: int, entry: Entry) -> tuple[int, VectorKind, bytes]:
+    return sender, entry.kind, entry.stream_id or entry.manifest.id
+
+
 class Transfers:
     def __init__(
         self,
         context: PeerContext,
         vector_store: VectorStore,
+        shard_admission: ShardAdmission,
         can_write: Callable[[], bool],
         disk_changed: Signal,
         is_fenced: Callable[[], bool],
@@ -125,6 +143,8 @@ class Transfers:
         self._timely_time = self._slow_end_round = -math.inf
         self._context = context
         self._vector_store = vector_store
+        self._shard_admission = shard_admission
+        self._receive_windows = ReceiveWindows()
         self._can_write = can_write
         self._is_fenced = is_fenced
         self._disk_changed = disk_changed
@@ -227,13 +247,16 @@ class Transfers:
         chunks: list[int],
         on_change: Callable[[Iterable[int], bool], None],
     ) -> None:
-        """Return once target holds chunks of a site's batch. Raises OSError.
+        """Return once target holds chunks of a site's batch. Raises OSError or ShardDeferredError.
 
         on_change receives chunks, and whether target has them under the final manifest. It may have lost some that it
         had confirmed.
         """
         await vector.wait_for_chunk(chunks[0] if chunks else 0)
-        session = await self._send_offer(vector, target, VectorKind.SHARD, may_forward=True)
+        size = vector.estimate_size(chunks, self.chunk_layout)
+        session = await self._send_offer(vector, target, VectorKind.SHARD, may_forward=True, shard_bytes=size)
+        if session.reply.is_deferred:
+            raise ShardDeferredError(f"peer {target} has no space for a shard of {size} bytes")
         missing = self._list_missing_chunks(vector, session, chunks)
         on_change(missing, False)
         on_change(set(chunks).difference(missing), True)
@@ -281,6 +304,10 @@ class Transfers:
 
         base_round = order = vector.manifest.base_round  # The oldest vector goes first.
         sent_chunks: list[int] = []
+        window = SendWindow(session.reply.window_bytes)
+
+        def get_request_bytes() -> int:
+            return min(pacer.request_bytes, window.window_bytes // worker_count)
 
         def create_request(blocks: range, chunk_count: int) -> WriteBlocks:
             """chunk_count is the number of chunks that target must know for blocks."""
@@ -293,16 +320,22 @@ class Transfers:
         async def send_run(run_chunks: range) -> bool:
             chunk_layout = vector.chunk_layout
             is_stored, data, run = False, None, chunk_layout.get_blocks(run_chunks)
-            for blocks in chunk_layout.split_blocks(run, pacer.request_bytes):
+            remaining = run
+            while remaining:
+                blocks = chunk_layout.split_blocks(remaining, get_request_bytes())[0]
+                remaining = remaining[len(blocks) :]
                 if all(has_bit(present, index) for index in blocks):
                     continue
                 data = data or memoryview(await vector.read_chunks(self._vector_store, run_chunks))
                 start = chunk_layout.get_offset(blocks) - chunk_layout.get_offset(run)
                 payload = data[start : start + chunk_layout.get_size(blocks)]
-                request = create_request(blocks, run_chunks.stop)
-                is_stored |= await engine.send_payload(
-                    pacer, target, request, bool, payload, may_forward=may_forward, order=order
-                )
+                async with window.reserve(len(payload)):
+                    request = create_request(blocks, run_chunks.stop)
+                    reply = await engine.send_payload(
+                        pacer, target, request, WriteReply, payload, may_forward=may_forward, order=order
+                    )
+                    window.window_bytes = reply.window_bytes
+                is_stored |= reply.is_stored
                 session.confirm_patch(request.patch)
                 self.sent_byte_count += 0 if context.is_in_site(target) else len(payload)
                 if kind == VectorKind.UPDATE:
@@ -318,7 +351,7 @@ class Transfers:
             while (
                 await vector.changed.wait_until(lambda: not chunks or vector.has_chunk(chunks[0])) and chunks
             ):
-                run = vector.chunk_layout.pop_chunks(chunks, pacer.request_bytes, vector.described_count)
+                run = vector.chunk_layout.pop_chunks(chunks, get_request_bytes(), vector.described_count)
                 with self.upload_timer.count_as_busy() if kind == VectorKind.SHARD else nullcontext():
                     is_stored |= await send_run(run)
                 sent_chunks.extend(run)
@@ -335,12 +368,13 @@ class Transfers:
         if session.described_count is not None:
             await vector.wait_until_final()
             request = create_request(range(0), 0)
-            is_stored, _ = await context.messenger.call(target, request, bool, may_forward=may_forward)
+            reply, _ = await context.messenger.call(target, request, WriteReply, may_forward=may_forward)
+            is_stored = reply.is_stored
             on_confirmed(sent_chunks)
         return is_stored
 
     async def _send_offer(
-        self, vector: WeightedSum, target: int, kind: VectorKind, may_forward: bool
+        self, vector: WeightedSum, target: int, kind: VectorKind, may_forward: bool, shard_bytes: int = 0
     ) -> _Session:
         """An offer is repeated every heartbeat, so its signatures, and an update's checksum, travel only once."""
         self._check_branch()
@@ -355,7 +389,14 @@ class Transfers:
         async def offer_manifest(manifest: Manifest) -> _Session:
             offer_type = RemovalOffer if vector.is_for_removal else Offer
             offer = offer_type(
-                manifest, kind, self._is_fenced(), branch_id, self.is_drained(), vector.stream_id, patch
+                manifest,
+                kind,
+                self._is_fenced(),
+                branch_id,
+                self.is_drained(),
+                vector.stream_id,
+                patch,
+                shard_bytes,
             )
             reply, _ = await self._context.messenger.call(target, offer, OfferReply, may_forward=may_forward)
             self.progress.replica_counts[manifest.base_round][target] = reply.progress_count
@@ -400,6 +441,13 @@ class Transfers:
             raise RefusedError(DISK_ERROR_REASON)
         if not is_shard and self._context.faults.is_quarantined():
             raise RefusedError("this peer has just computed or read wrongly")
+        upload_id = UploadId(offer.manifest.base_round, offer.stream_id or offer.manifest.id)
+        if (
+            is_shard
+            and self._vector_store.is_open(offer.manifest)
+            and not await self._shard_admission.reserve_space(sender, upload_id, offer.shard_bytes)
+        ):
+            return OfferReply(False, is_deferred=True), b""
         manifest, described_count, known = self._resolve_offer(offer)
         if offer.kind == VectorKind.BATCH and (conflicts := self.find_conflicts(manifest)):
             return OfferReply(False, conflicts=tuple(conflicts)), b""
@@ -433,6 +481,8 @@ class Transfers:
             raise RefusedError("the batch has no valid checksum")
         entry = self._vector_store.open_entry(manifest, offer.kind, offer.stream_id, described_count)
         entry.other_replica = sender
+        if is_shard:
+            self._shard_admission.set_entry(upload_id, entry)
         if is_new_update and self.is_leaving():
             self._removal_copies.add(entry)
         else:
@@ -442,7 +492,12 @@ class Transfers:
             is_hung = self._vector_store.has_overdue_operation()
             count = HUNG_COUNT if is_hung else self.progress.read_count(manifest.base_round)
             return OfferReply(True, progress_count=count, site_upload=self.site_upload), b""
-        return OfferReply(False, encode_bitmap(make_bitmap(list(entry.digests)))), b""
+        byte_count = (offer.shard_bytes if is_shard else entry.chunk_layout.encoded_size) - entry.stored_bytes
+        window_bytes = self._receive_windows.open_window(
+            _get_window_key(sender, entry), byte_count, get_time(), self._context.settings.request_timeout
+        )
+        present_blocks = encode_bitmap(make_bitmap(list(entry.digests)))
+        return OfferReply(False, present_blocks, window_bytes=window_bytes), b""
 
     def _resolve_offer(self, offer: Offer) -> tuple[Manifest, int | None, Entry | None]:
         """Return the manifest of offer, its Entry.described_count, and its entry if there is one. Raises RefusedError.
@@ -486,7 +541,8 @@ class Transfers:
         if request.patch and entry.stream_id:
             self._vector_store.patch_entry(entry, request.patch)
             if not request.block_count:
-                return entry.is_complete, b""
+                self._receive_windows.close_window(_get_window_key(sender, entry))
+                return WriteReply(entry.is_complete), b""
         blocks = range(request.first_block, request.first_block + request.block_count)
         chunk_layout = entry.chunk_layout
         described_blocks = chunk_layout.get_blocks(chunk_layout.chunks[: entry.described_count])
@@ -500,7 +556,13 @@ class Transfers:
             await self._vector_store.write(entry, blocks, [payload])
             return await self._vector_store.is_stored(entry)
 
-        return await self._run_while_writable(store_blocks()), b""
+        is_stored, window_key = await self._run_while_writable(store_blocks()), _get_window_key(sender, entry)
+        window_bytes = self._receive_windows.renew_window(
+            window_key, len(payload), get_time(), self._context.settings.request_timeout
+        )
+        if is_stored:
+            self._receive_windows.close_window(window_key)
+        return WriteReply(is_stored, window_bytes), b""
 
     async def _run_while_writable(self, coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
         """Keepalives would make a sender wait for minutes on a write that hangs."""

@@ -19,6 +19,7 @@ from hubfleet.aggregation.admission import Submit
 from hubfleet.aggregation.manifest import encode_shard_map
 from hubfleet.aggregation.progress import MAX_PLAN_AGE_HEARTBEATS
 from hubfleet.aggregation.routes import send_report
+from hubfleet.aggregation.shard_admission import ShardDeferredError, UploadId, wait_for_admission
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.aggregation.vector_store import CHECKSUM_ERROR_REASON
 from hubfleet.aggregation.weighted_sum import WeightedSum
@@ -97,9 +98,25 @@ class Upload:
         """
         self._transfers.upload_count += 1
         try:
-            return await self._submit_under_each_plan(on_delivered)
+            while True:
+                with contextlib.suppress(ShardDeferredError):
+                    return await self._submit_under_each_plan(on_delivered)
+                await self._wait_for_admission()
         finally:
             self._transfers.upload_count -= 1
+
+    async def _wait_for_admission(self) -> None:
+        """The upload then starts again, to the current hubs."""
+        vector, raw_layout, owners = self._vector, self._transfers.chunk_layout, self._shard_owners
+        self._shard_owners, self._unconfirmed, self._last_submission = [], set(raw_layout.chunks), None
+
+        def measure_shards(plan: Plan) -> dict[int, int]:
+            shards = split_chunks(len(raw_layout.chunks), self._list_hubs(plan))
+            return {hub: vector.estimate_size(shard, raw_layout) for hub, shard in shards.items()}
+
+        upload_id = UploadId(vector.manifest.base_round, vector.stream_id or vector.manifest.id)
+        with self._transfers.progress.count_as_progress(upload_id.base_round):
+            await wait_for_admission(self._context, self._current_plan, upload_id, owners, measure_shards)
 
     async def _submit_under_each_plan(self, on_delivered: Callable[[], None]) -> list[UpdateKey]:
         current_plan, transfers = self._current_plan, self._transfers

@@ -87,6 +87,8 @@ class Entry:
     digests: dict[int, bytes] = field(default_factory=dict)
     """The digest of each block that is in the file."""
     verified_chunks: set[int] = field(default_factory=set)
+    stored_bytes: int = 0
+    """Of the blocks in digests."""
     state: EntryState = EntryState.EMPTY
     is_loaded: bool = False
     """This update was read from the disk, so an earlier process may have acknowledged it."""
@@ -125,6 +127,11 @@ class Entry:
     def update_id(self) -> str:
         return self.manifest.updates[0].id
 
+    def add_digests(self, blocks: range, digests: Sequence[bytes]) -> None:
+        new_blocks = (range(index, index + 1) for index in blocks if index not in self.digests)
+        self.stored_bytes += sum(map(self.chunk_layout.get_size, new_blocks))
+        self.digests.update(zip(blocks, digests, strict=True))
+
 
 class VectorFiles:
     """Every method blocks, and raises OSError unless it says otherwise."""
@@ -145,9 +152,7 @@ class VectorFiles:
         """Verify the chunks that blocks complete, and add the trailer after the last one of an update."""
         chunk_layout = entry.chunk_layout
         self._disk.write(entry.path, chunk_layout.get_offset(blocks), parts)
-        entry.digests.update(
-            zip(blocks, digests or chunk_layout.compute_digests(blocks, *parts), strict=True)
-        )
+        entry.add_digests(blocks, digests or chunk_layout.compute_digests(blocks, *parts))
         self._verify_chunks(entry, chunk_layout.get_covering_chunks(blocks))
         if entry.kind == VectorKind.UPDATE and entry.has_all_chunks:
             _check_update(entry.manifest, [entry.digests[index] for index in chunk_layout.blocks])
@@ -226,6 +231,7 @@ class VectorFiles:
             raise CorruptionError(f"{path} holds another update")
         entry = Entry(manifest, VectorKind.UPDATE, path, chunk_layout, used_time=0.0)
         entry.state, entry.is_loaded = EntryState.DURABLE, True
+        entry.stored_bytes = len(vector)
         entry.digests, entry.verified_chunks = dict(enumerate(digests)), set(chunk_layout.chunks)
         if trailer[4 + DIGEST_SIZE] < FIRST_SYNCING_STORE_VERSION:
             entry.pending_rewrite = partial(self._rewrite_file, trailer)

@@ -298,7 +298,10 @@ class VectorStore:
         """
         task = self._context.tasks.spawn(self._write(entry, blocks, parts, digests))
         if error := await asyncio.shield(task):
-            raise error
+            try:
+                raise error
+            finally:
+                del task, error  # The traceback has this frame, and that cycle would keep parts in memory.
 
     async def _write(
         self, entry: Entry, blocks: range, parts: Sequence[Buffer], digests: Sequence[bytes] | None

@@ -7,7 +7,7 @@ Rounded chunks stay in memory. Exact ones are summed as they are sent, since the
 """
 
 import math
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Self, TypeAlias
 
@@ -76,6 +76,15 @@ class WeightedSum:
 
     def has_chunk(self, index: int) -> bool:
         return self.described_count is None or index < self.described_count
+
+    def estimate_size(self, chunks: Iterable[int], raw_layout: ChunkLayout) -> int:
+        """Return the encoded size of chunks. Those that are not computed yet are assumed to shrink like the others."""
+        sizes, count = self.chunk_layout.sizes, self.described_count
+        ratio = sum(sizes[:count]) / sum(raw_layout.sizes[:count]) if count else 1.0
+        return sum(
+            sizes[index] if self.has_chunk(index) else math.ceil(ratio * raw_layout.sizes[index])
+            for index in chunks
+        )
 
     async def wait_for_chunk(self, index: int) -> None:
         await self.changed.wait_until(lambda: self.has_chunk(index))

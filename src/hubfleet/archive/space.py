@@ -84,15 +84,20 @@ def compute_usable_bytes(free_bytes: int, inode_count: int | None, round_bytes: 
     return min(free_bytes, inode_count * round_bytes // FILES_PER_ROUND)
 
 
+def measure_vector_space(context: PeerContext) -> int:
+    """Return the free bytes beyond those that voting needs, which can be negative. Blocks."""
+    disk, round_bytes = context.disk, compute_round_bytes(context.ledger.record)
+    usable_bytes = compute_usable_bytes(disk.get_free_bytes(), disk.get_free_inode_count(), round_bytes)
+    return usable_bytes - VOTING_ROUND_COUNT * round_bytes
+
+
 def check_voting_space(context: PeerContext, byte_count: int) -> None:
     """Raise OSError if byte_count more bytes of updates or sums would take the space that voting needs. Blocks.
 
     Held updates have no bound while rounds stall, and only a commit removes them.
     """
-    disk, round_bytes = context.disk, compute_round_bytes(context.ledger.record)
-    voting_bytes = VOTING_ROUND_COUNT * round_bytes
-    usable_bytes = compute_usable_bytes(disk.get_free_bytes(), disk.get_free_inode_count(), round_bytes)
-    if usable_bytes < voting_bytes + byte_count:
+    if measure_vector_space(context) < byte_count:
+        voting_bytes = VOTING_ROUND_COUNT * compute_round_bytes(context.ledger.record)
         raise OSError(
             errno.ENOSPC,
             f"No space left for updates: {voting_bytes} bytes and "

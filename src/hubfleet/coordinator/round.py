@@ -528,6 +528,11 @@ class Round:
         due_time = arrivals.get_close_time(admission, hubs, now)
         close_time = timing.get_close_time(hubs, missing_ratio, is_quorum_resending, due_time)
         self._close_time = min(close_time, arrivals.tail_time)
+        if (
+            admission.has_full_hub and arrived_count
+        ):  # The admitted batches are waiting for other hubs at most.
+            full_time = max(timing.open_time, timing.submit_time + self._settings.heartbeat_interval)
+            self._close_time = min(self._close_time, full_time)
         if now >= self._close_time:
             return True
         if now >= timing.open_time:

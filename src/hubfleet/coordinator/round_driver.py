@@ -6,6 +6,7 @@ import math
 
 from hubfleet.aggregation.admission import SubmitVerified
 from hubfleet.aggregation.routes import ReportSilentPeer
+from hubfleet.aggregation.shard_admission import ReportFullHub
 from hubfleet.aggregation.submission import SubmissionVerifier
 from hubfleet.aggregation.upload import ReportSlowHub
 from hubfleet.components import PeerComponents
@@ -55,6 +56,7 @@ class RoundDriver:
         SubmissionVerifier(context, components.current_plan)
         context.messenger.serve(SubmitVerified, self._serve_submit)
         context.messenger.serve(ReportSlowHub, self._serve_slow_hub)
+        context.messenger.serve(ReportFullHub, self._serve_full_hub)
         context.messenger.serve(ReportSilentPeer, self._serve_silent_peer)
         context.messenger.serve(ReportLostUpdate, self._serve_lost_update)
         context.messenger.serve(ProposeChange, self._serve_change)
@@ -249,6 +251,13 @@ class RoundDriver:
         self._require_coordinator().round.assignment.add_slow_report(
             sender, request.hub, request.site_count, get_time()
         )
+        self._wake_coordinator()
+        return True, b""
+
+    async def _serve_full_hub(self, sender: int, request: ReportFullHub, payload: Buffer) -> Reply:
+        current_round = self._require_coordinator().round
+        current_round.check_collecting(request.plan_id)
+        current_round.admission.has_full_hub = True
         self._wake_coordinator()
         return True, b""
 
