@@ -62,7 +62,9 @@ async def measure_hub(layout: Layout, hub: int, irregular_count: int, seed: int,
     context = mock.Mock(peer_id=0, disk=LocalDisk(directory), tasks=TaskOwner(), settings=Settings())
     context.ledger.record = record
     store, published = VectorStore(context, layout, mock.Mock(), print, print), []
-    reducer = ShardReducer(context, mock.Mock(), store, lambda number, first, chunks: published.extend(chunks))
+    reducer = ShardReducer(
+        context, mock.Mock(), store, lambda number, first, chunks: published.extend(chunks)
+    )
     await store.load()
     codec, chunk_count = store.codec, len(store.chunk_layout.chunks)
     shard = range(hub * chunk_count // SHARD_COUNT, (hub + 1) * chunk_count // SHARD_COUNT)

@@ -170,7 +170,9 @@ class VirtualDisk:
             self.files.write(path, offset, data[: self._rng.randrange(len(data))])
             raise self.create_space_error(path)
         if self.max_bytes is not None:
-            max_size = self.files.get_file(path).count_writable_bytes(offset, len(data), self.get_free_bytes())
+            max_size = self.files.get_file(path).count_writable_bytes(
+                offset, len(data), self.get_free_bytes()
+            )
             if len(data) > max_size:
                 if max_size:
                     self.files.write(path, offset, data[:max_size])
