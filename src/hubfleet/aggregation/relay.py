@@ -26,7 +26,7 @@ from hubfleet.aggregation.encoding import WrongSumError
 from hubfleet.aggregation.manifest import Manifest
 from hubfleet.aggregation.replica_client import ReplicaClient
 from hubfleet.aggregation.routes import Routes
-from hubfleet.aggregation.transfer import Transfers
+from hubfleet.aggregation.transfer import DISK_ERROR_REASON, Transfers
 from hubfleet.aggregation.upload import Upload
 from hubfleet.aggregation.vector_store import Entry, VectorKind, VectorStore
 from hubfleet.aggregation.weighted_sum import WeightedSum
@@ -39,6 +39,7 @@ from hubfleet.overlay.hub_groups import list_upload_hubs
 from hubfleet.overlay.plan import CurrentPlan
 from hubfleet.runtime.milestones import Milestone, log_milestone
 from hubfleet.runtime.tasks import Signal, get_time, run_until_first
+from hubfleet.transport.channel import RefusedError
 
 logger = logging.getLogger(__name__)
 
@@ -131,13 +132,17 @@ class Relay:
             self._changed.notify()
 
     def _find_conflicts(self, manifest: Manifest) -> list[UpdateKey]:
-        return [
+        """Raises RefusedError if the disk hangs, since a sender would leave the returned keys to this relay."""
+        conflicts = [
             key
             for key in manifest.keys
             if key in self._taken
             or self._is_separated_from(key, manifest)
             or (key in self._admitted and not _is_same_vector(self._admitted[key].manifest, manifest))
         ]
+        if conflicts and self._vector_store.has_overdue_operation():
+            raise RefusedError(DISK_ERROR_REASON)
+        return conflicts
 
     def _is_separated_from(self, key: UpdateKey, manifest: Manifest) -> bool:
         return key in self._separated and len(manifest.updates) > 1
