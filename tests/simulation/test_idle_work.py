@@ -1,11 +1,15 @@
 """No pass over the parent model competes with the download of a delta, or with the next hand-in."""
 
+import asyncio
+from collections import Counter
+
 import numpy as np
 import pytest
 
 from hubfleet.ledger.roster import Precision, Settings
 from hubfleet.store import cache
-from hubfleet.store.files import StoreFiles
+from hubfleet.store.files import StoreFiles, format_model_name
+from hubfleet.store.round_store import RoundStore
 from simulator import Simulation, create_sites, store
 from tests.simulation.fleets import create_config, run_to_round
 
@@ -96,4 +100,68 @@ def test_stable_path_is_deferred_only_in_back_to_back_rounds(round_period, is_de
         simulation.run_for(30.0)  # The last round with updates commits.
         view = simulation.history.views[simulation.history.latest_round]
         simulation.run_until(lambda: count_published() == len(simulation.hosts), 30, "the publication")
+        simulation.finish()
+
+
+def record_publications(simulation):
+    """Return a list that gets the host and its held round at each write of the stable path."""
+    writes = []
+
+    def record_write(host, path):
+        if path == store.STABLE_PATH:
+            writes.append((host, get_disseminator(host).held_round))
+
+    simulation.rename_callbacks.append(record_write)
+    return writes
+
+
+def test_peers_write_the_stable_path_in_different_rounds():
+    with create_simulation() as simulation:
+        writes = record_publications(simulation)
+        run_to_round(simulation, 9)
+
+    counts = Counter(number for _, number in writes if number > 1)
+    assert len({host for host, number in writes if number > 5}) == len(simulation.hosts)
+    assert max(counts.values()) < len(simulation.hosts) - 1
+
+
+def test_checkpoint_is_written_in_the_idle_time(monkeypatch):
+    delays, shorten_chain = [], RoundStore.shorten_chain
+
+    async def record_delay(round_store, round_number, sha256):
+        host = simulation.hosts_by_name[asyncio.get_running_loop().name]
+        if round_number > 1:
+            delays.append(host.loop.time() - get_disseminator(host).idle_estimator.idle_time)
+        await shorten_chain(round_store, round_number, sha256)
+
+    monkeypatch.setattr(RoundStore, "shorten_chain", record_delay)
+    with create_simulation() as simulation:
+        run_to_round(simulation, 4)
+
+    assert min(delays) > -0.01
+
+
+def test_restarted_peer_checks_each_file_once_and_publishes_no_outdated_round(monkeypatch):
+    names = []
+    for method in (StoreFiles.check_chunks, StoreFiles.check_hash):
+
+        def record_check(files, first, second, method=method):
+            if files is host.peer.components.store.files and get_disseminator(host).held_round < 6:
+                names.append(first if isinstance(first, str) else format_model_name(first, second))
+            method(files, first, second)
+
+        monkeypatch.setattr(StoreFiles, method.__name__, record_check)
+    with create_simulation() as simulation:
+        host = simulation.hosts[1]
+        run_to_round(simulation, 4)
+        host.kill()
+        simulation.wait_for_round(6)
+        writes = record_publications(simulation)
+        names.clear()
+        host.start()
+        simulation.run_until(lambda: get_disseminator(host).held_round >= 6, 20, "the catch-up")
+        simulation.run_for(1.0)
+
+        assert set(Counter(names).values()) == {1}
+        assert [number for writer, number in writes if writer is host] == [6]
         simulation.finish()

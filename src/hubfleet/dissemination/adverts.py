@@ -90,15 +90,16 @@ class AdvertExchange:
             if any(round_number <= key[0] <= (last_round or round_number) for key in keys)
         ]
 
-    def list_site_downloads(self) -> set[int]:
-        """Return the rounds of which a neighbour in this site has a part of a model or delta."""
+    def list_site_downloads(self, is_committed: Callable[[int], object]) -> set[int]:
+        """Return the committed rounds of which a neighbour in this site has a part of a model or delta."""
         return {
             round_number
             for channel, models in self._neighbours.items()
-            if self._context.is_in_site(channel.peer_id)
-            and not self._context.transfer_engine.has_slow_port(channel.peer_id)
             for (round_number, _), chunks in models.items()
             if chunks != ALL_CHUNKS
+            and is_committed(round_number)
+            and self._context.is_in_site(channel.peer_id)
+            and not self._context.transfer_engine.has_slow_port(channel.peer_id)
         }
 
     def set_remote_sources(self, adverts: dict[int, Advert]) -> None:

@@ -242,7 +242,11 @@ class ModelDisseminator:
                     step.round, step.delta
                 ):
                     await self._save_change(step)  # Its round may have turned the momentum on.
-                await self._store.shorten_chain(held.round, held.record.body.model.sha256)
+                delay = self.idle_estimator.idle_time - get_time()
+                if held is self.held and delay > 0 and not self._store.is_space_short():
+                    await self.held_changed.wait(delay)  # The write would delay the fsync of the next update.
+                latest = self.held or held
+                await self._store.shorten_chain(latest.round, latest.record.body.model.sha256)
                 await self._verify_next_parent(held)
             if held is self.held:
                 await self.held_changed.wait()

@@ -154,6 +154,8 @@ class Download:
 
     def request_chunks(self, sources: dict[int, int], pacer: Pacer) -> None:
         """Start as many requests as flow control allows. sources maps peers to bitmaps of their chunks."""
+        if not any(chunks & ~self.buffer.chunks for chunks in sources.values()):
+            return
         now = get_time()
         # A slow source is asked only for what no other has, since its uplink is what everyone waits for.
         sources = {

@@ -15,13 +15,18 @@ class IdleTimeEstimator:
         """From the held round to the latest candidate delta, or 0 if the round period leaves a pause after a commit."""
         self._context = context
 
+    @property
+    def max_delay_seconds(self) -> float:
+        """The longest time by which a pass over the model is deferred."""
+        model_size = self._context.ledger.record.body.model.size
+        return min(model_size / MIN_MODEL_BYTES_PER_SECOND, MAX_COLLECTION_SECONDS)
+
     def note_held_round(self) -> None:
         """The peers take turns, from 40% to 78% of the collection, since they may share a machine."""
         self._held_time = get_time()
         self.idle_time = self._held_time + (0.4 + self._context.peer_id % 20 / 50) * self.collection_seconds
 
     def note_candidate(self) -> None:
-        max_seconds = self._context.ledger.record.body.model.size / MIN_MODEL_BYTES_PER_SECOND
-        seconds = min(get_time() - self._held_time, max_seconds, MAX_COLLECTION_SECONDS)
+        seconds = min(get_time() - self._held_time, self.max_delay_seconds)
         self.collection_seconds = seconds if seconds > self._context.settings.round_period else 0.0
         self.idle_time = get_time() + self.collection_seconds

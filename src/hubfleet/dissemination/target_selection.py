@@ -179,13 +179,15 @@ class TargetSelector:
         own = download.target if download and download.buffer.chunks else None
         ranks: dict[ModelKey, tuple[int, int]] = {}
         targets = [] if own is None else [own]
-        for round_number in sorted(self._adverts.list_site_downloads()):
+        for round_number in sorted(self._adverts.list_site_downloads(self._store.find_cached_commit)):
             if commit := self._store.find_cached_commit(round_number):
                 for target in (
                     self._list_record_targets(commit.record) if round_number > self._server.held_round else ()
                 ):
                     if self._server.get_site_chunks(target) & ~self._abandoned_chunks.get(target.key, 0):
                         targets.append(target)
+        if len(targets) == (own is not None):  # The usual case, which each advert reaches.
+            return None
         for target in targets:
             chunks = self._server.get_site_chunks(target)
             missing_bytes = target.count_missing_bytes(chunks)

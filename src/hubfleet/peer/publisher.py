@@ -27,8 +27,9 @@ logger = logging.getLogger(__name__)
 
 WRITE_INTERVAL_FACTOR = 20
 """In durations of the last write. Rounds that follow each other faster are skipped, which leaves the disk to them."""
-MIN_WRITE_INTERVAL_COLLECTIONS = 3  # In back-to-back rounds, every write of a large model delays some fsync.
 MAX_WRITE_INTERVAL_SECONDS = 30.0
+MAX_SKIPPED_ROUND_COUNT = 2  # In back-to-back rounds, every write of a large model delays some fsync.
+MAX_SKIPPED_SECONDS = 20.0
 
 
 class ModelPublisher:
@@ -47,6 +48,8 @@ class ModelPublisher:
         self._get_commit = get_commit
         self._changed = changed
         self._next_write_time = -math.inf
+        self._pending_time = math.inf
+        """Since when the stable path awaits a write."""
 
     @property
     def pinned_round(self) -> int | None:
@@ -72,6 +75,22 @@ class ModelPublisher:
             return None
         return commit, self.pinned_round
 
+    def _compute_write_time(self, commit: Commit) -> float:
+        """In back-to-back rounds the peers take turns by their ids, since they may share a disk."""
+        context, estimator = self._context, self._idle_estimator
+        self._pending_time = min(self._pending_time, get_time())
+        write_time = self._pending_time
+        if not self._components.catch_up.has_read_quorum or commit.round < context.ledger.round:
+            write_time += (
+                estimator.max_delay_seconds
+            )  # The write would delay the catch-up that supersedes it.
+        elif seconds := estimator.collection_seconds:
+            round_count = 1 + min(MAX_SKIPPED_ROUND_COUNT, int(MAX_SKIPPED_SECONDS / seconds))
+            write_time += min((1 + MAX_SKIPPED_ROUND_COUNT) * seconds, MAX_WRITE_INTERVAL_SECONDS)
+            if (commit.round + context.peer_id) % round_count == 0:
+                write_time = min(write_time, estimator.idle_time)
+        return max(self._next_write_time, write_time)
+
     async def run(self) -> None:
         context, handled, has_failed = self._context, None, False
         saved_pin = self.pinned_round
@@ -80,10 +99,7 @@ class ModelPublisher:
                 await self._changed.wait()
                 continue
             commit, pinned_round = inputs
-            idle_time = min(
-                self._idle_estimator.idle_time, self._next_write_time + MAX_WRITE_INTERVAL_SECONDS
-            )
-            delay = max(self._next_write_time, idle_time) - get_time()
+            delay = self._compute_write_time(commit) - get_time()
             if pinned_round is saved_pin is None and delay > 0:
                 await self._changed.wait(delay)
                 continue
@@ -96,6 +112,7 @@ class ModelPublisher:
                     self._publish_latest(commit) if pinned_round is None else self._publish_pin(pinned_round)
                 )
                 handled, has_failed = inputs if pinned_round == self.pinned_round else None, False
+                self._pending_time = math.inf
                 context.write_failures.record_success(LATEST_MODEL_PATH)
             except (OSError, PrunedError, UnavailableError) as error:
                 if not has_failed:
@@ -177,11 +194,9 @@ class ModelPublisher:
         description, disk, start_time = _describe(commit), self._context.disk, get_time()
         await disk.run(partial(write_files, disk, description, model))
         self.published = description
-        min_interval = MIN_WRITE_INTERVAL_COLLECTIONS * self._idle_estimator.collection_seconds
         # A longer write has waited for the disk's latency, which says nothing about its load on that disk.
         seconds = min(get_time() - start_time, commit.record.body.model.size / MIN_MODEL_BYTES_PER_SECOND)
-        interval = max(min_interval, WRITE_INTERVAL_FACTOR * seconds)
-        self._next_write_time = start_time + min(interval, MAX_WRITE_INTERVAL_SECONDS)
+        self._next_write_time = start_time + min(WRITE_INTERVAL_FACTOR * seconds, MAX_WRITE_INTERVAL_SECONDS)
 
 
 def _describe(commit: Commit) -> ModelDescription:

@@ -6,7 +6,7 @@ a change of the model's format. See journal/checkpoints.md.
 """
 
 import re
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -154,31 +154,51 @@ def read_trailer(files: StoreFiles, file: DeltaFile, use_cache: bool = True) -> 
     return trailer
 
 
-def check_device(files: StoreFiles, key: ModelKey, chain: Sequence[DeltaFile]) -> bool:
+def _check_chain(
+    files: StoreFiles,
+    key: ModelKey,
+    chain: Sequence[DeltaFile],
+    known: Collection[str],
+    check_checkpoint: Callable[[ModelKey], None],
+    use_cache: bool,
+) -> list[str]:
+    """Return the name and version of each file of a model, and verify those that are not in known."""
+    checkpoint_key = chain[0].parent_key if chain else key
+    names = format_model_name(*checkpoint_key), *(item.name for item in chain)
+    versions = [name + files.get_version(name) for name in names]
+    if versions[0] not in known:
+        check_checkpoint(checkpoint_key)
+    for item, version in zip(chain, versions[1:], strict=True):
+        if version not in known:
+            check_delta(files, item, use_cache)
+    return versions
+
+
+def check_device(
+    files: StoreFiles, key: ModelKey, chain: Sequence[DeltaFile], known: Collection[str] = ()
+) -> list[str]:
     """Verify what the device holds of a model, in constant memory. The same files always give the same model."""
-    files.check_hash(*chain[0].parent_key if chain else key)
-    for item in chain:
-        check_delta(files, item)
-    return True
+    return _check_chain(files, key, chain, known, lambda item: files.check_hash(*item), use_cache=False)
 
 
-def check_delta(files: StoreFiles, file: DeltaFile) -> None:
-    files.check_chunks(file.name, read_trailer(files, file, use_cache=False).step.delta)
+def check_delta(files: StoreFiles, file: DeltaFile, use_cache: bool = False) -> None:
+    files.check_chunks(file.name, read_trailer(files, file, use_cache).step.delta)
 
 
 def check_digests(
-    files: StoreFiles, key: ModelKey, manifest: ModelManifest, known: list[str], chain: Sequence[DeltaFile]
+    files: StoreFiles,
+    key: ModelKey,
+    manifest: ModelManifest,
+    chain: Sequence[DeltaFile],
+    known: Collection[str],
 ) -> list[str]:
-    """Like check_device, through the page cache. Return the versions of the files, and read none if those are known."""
-    checkpoint = format_model_name(*chain[0].parent_key if chain else key)
-    versions = [name + files.get_version(name) for name in (checkpoint, *(item.name for item in chain))]
-    if versions != known:
-        for item in reversed(chain):
-            step = read_trailer(files, item).step
-            files.check_chunks(item.name, step.delta)
-            manifest = step.parent
-        files.check_chunks(checkpoint, manifest)
-    return versions
+    """Like check_device, through the page cache."""
+
+    def check_checkpoint(checkpoint_key: ModelKey) -> None:
+        expected = read_trailer(files, chain[0]).step.parent if chain else manifest
+        files.check_chunks(format_model_name(*checkpoint_key), expected)
+
+    return _check_chain(files, key, chain, known, check_checkpoint, use_cache=True)
 
 
 def load_model(

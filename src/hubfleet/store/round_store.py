@@ -117,7 +117,8 @@ class RoundStore:
         """The round of each file whose removal has failed."""
         self._commits: dict[int, Commit] = {}
         self._failure_time = -math.inf
-        self._parent_check: tuple[float, list[str]] = -math.inf, []
+        self._check_times: dict[str, float] = {}
+        """By the name and version of a model's file, the start of its latest successful check."""
         self._has_failed_model_write = False
         self._operation_start_times: list[float] = []
         self._record_lock = asyncio.Lock()
@@ -429,24 +430,33 @@ class RoundStore:
             raise
 
     async def verify_model(self, round_number: int, sha256: bytes) -> bool:
-        """Check the files of a model on the device, in constant memory."""
-        key = round_number, sha256
-        return bool(await self._run_check(key, partial(deltas.check_device, self.files, key)))
+        """Check the files of a model on the device, in constant memory. The checks of a start read each file once."""
+        key, max_age = (round_number, sha256), 0.0 if self._context.is_store_open else PARENT_CHECK_SECONDS
+        return await self._check_files(key, partial(deltas.check_device, self.files, key), max_age)
 
     async def verify_parent(
         self, round_number: int, manifest: ModelManifest, max_age: float = PARENT_CHECK_SECONDS
     ) -> bool:
-        """Return whether the next round may be derived from this model. A check of max_age serves unchanged files."""
-        key, min_time = (round_number, manifest.sha256), get_time() - max_age
+        """Return whether the next round may be derived from this model."""
+        key = round_number, manifest.sha256
         async with self._parent_lock:  # The delta may arrive during the check that precedes it.
             if len(self.deltas.list_chain(key)) >= deltas.MAX_CHAIN_LENGTH:
                 return False
-            start_time, (check_time, known) = get_time(), self._parent_check
-            known = known if check_time > max(self._failure_time, min_time) else []
-            check = partial(deltas.check_digests, self.files, key, manifest, known)
-            if (versions := await self._run_check(key, check)) != known:
-                self._parent_check = start_time, versions or []
+            return await self._check_files(
+                key, partial(deltas.check_digests, self.files, key, manifest), max_age
+            )
+
+    async def _check_files(self, key: ModelKey, check: Callable[..., list[str]], max_age: float) -> bool:
+        """Call check with the chain of key. It skips each unchanged file whose last check is under max_age old."""
+        start_time, known = get_time(), self._get_check_times(max_age)
+        versions = await self._run_check(key, partial(check, known=known))
+        self._check_times = self._get_check_times(PARENT_CHECK_SECONDS)
+        self._check_times |= {version: start_time for version in versions or () if version not in known}
         return bool(versions)
+
+    def _get_check_times(self, max_age: float) -> dict[str, float]:
+        min_time = max(self._failure_time, get_time() - max_age)
+        return {version: time for version, time in self._check_times.items() if time > min_time}
 
     async def _run_check(self, key: ModelKey, read: Callable[[list[DeltaFile]], ResultT]) -> ResultT | None:
         """Call read with the chain of key, and return None if it fails. Damage removes the model from the index."""
