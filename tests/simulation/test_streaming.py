@@ -9,8 +9,8 @@ from hubfleet.aggregation.vector_store import VectorKind
 from hubfleet.ledger.roster import Precision, Settings
 from simulator import Simulation, Site
 from simulator.large_fleet import scale_flow_control
-from tests.simulation.fleets import create_config, run_to_round
-from tests.simulation.internals import list_site_tree, record_frames
+from tests.simulation.fleets import create_config, run_to_round, wait_for_updates
+from tests.simulation.internals import list_offers, list_site_tree, record_frames
 
 PRECISIONS = pytest.mark.parametrize("precision", list(Precision))
 SITE_SIZE = 11
@@ -84,6 +84,38 @@ def test_first_chunk_leaves_the_site_before_the_last_update_has_left_its_owner(p
         assert first_shard.time < list_writes(frames, leaf, VectorKind.UPDATE)[-1].time
         assert len(list_stream_ids(frames, root, VectorKind.SHARD)) == 1
         assert len(list_stream_ids(frames, relay, VectorKind.BATCH)) == 1
+        simulation.finish()
+
+
+@PRECISIONS
+@pytest.mark.parametrize("loses_power", [False, True])
+def test_hub_forwards_the_update_of_a_single_box_before_it_is_complete(precision, loses_power):
+    config = create_config(
+        (Site(1, 5.0, 100.0), *[Site(2, 500.0, 500.0)] * 3),
+        settings=Settings(round_period=0.0, collect_timeout=180.0, precision=precision, hub_count=3),
+        training_time=3.0,
+        dense_value_count=2**14,
+        scaled_model_bytes=16e6,
+    )
+    with scale_flow_control(config.byte_scale), Simulation(config, 0) as simulation:
+        box, *others = simulation.hosts
+        run_to_round(simulation, 1)
+        frames = record_frames(simulation)
+
+        def list_shard_offers():
+            offers = list_offers(frames, VectorKind.SHARD)
+            return [frame for frame in offers if frame.request.manifest.keys == {(box.id, 1)}]
+
+        simulation.run_until(list_shard_offers, 120, "the first shard of the box's update")
+        if loses_power:
+            box.lose_power()
+            simulation.wait_for_round(2, others)
+            box.start()
+
+        wait_for_updates(simulation, 1, 300)
+
+        assert list_shard_offers()[0].request.patch
+        assert list_shard_offers()[0].time < list_writes(frames, box, VectorKind.UPDATE)[-1].time
         simulation.finish()
 
 

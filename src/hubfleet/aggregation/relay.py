@@ -29,7 +29,7 @@ from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.transfer import DISK_ERROR_REASON, Transfers
 from hubfleet.aggregation.upload import Upload
 from hubfleet.aggregation.vector_store import Entry, VectorKind, VectorStore
-from hubfleet.aggregation.weighted_sum import WeightedSum
+from hubfleet.aggregation.weighted_sum import WeightedSum, list_segments
 from hubfleet.codec.quantization import RELAY_STEP_RATIO, SITE_STEP_RATIO, UPDATE_STEP_RATIO
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
@@ -38,10 +38,12 @@ from hubfleet.overlay.failure_detector import FailureDetector
 from hubfleet.overlay.hub_groups import list_upload_hubs
 from hubfleet.overlay.plan import CurrentPlan
 from hubfleet.runtime.milestones import Milestone, log_milestone
-from hubfleet.runtime.tasks import Signal, get_time, run_until_first
+from hubfleet.runtime.tasks import Debouncer, Signal, get_time, run_until_first
 from hubfleet.transport.channel import RefusedError
 
 logger = logging.getLogger(__name__)
+
+SPECULATION_HEARTBEATS = 0.25
 
 Group: TypeAlias = tuple[int, bool]
 """What may be summed together: the base round, and whether the updates come from this peer's site."""
@@ -98,13 +100,17 @@ class Relay:
         self._outputs: list[_Output] = []
         self._speculative_outputs: dict[Group, _Output] = {}
         """Not in _outputs. One whose task has ended stays, so that the same inputs are not tried again."""
+        self._offer_times: dict[Entry, float] = {}
+        """Since when each incomplete input has been arriving."""
         self._unsummable: set[Entry] = set()
         """Inputs whose sum came out wrong here, and which are sent on one by one."""
         self._batching: dict[Group, asyncio.Task[None]] = {}
         self._changed = Signal(vector_store.changed, vector_store.input_offered, current_plan.changed)
         self._admitted_changed = Signal()
+        self._speculation_timer = Debouncer(self._changed.notify)
         self._roster = context.roster
-        self._admitted_changed.subscribe(self._update_speculation)
+        if len(list_segments(vector_store.chunk_layout)) > 1:
+            self._admitted_changed.subscribe(self._update_speculation)
         current_plan.changed.subscribe(self._forget_taken)
         context.roster_changed.subscribe(self._reroute_after_move)
         transfers.find_conflicts = self._find_conflicts
@@ -164,9 +170,7 @@ class Relay:
                 if group not in self._batching:
                     self._batching[group] = self._context.tasks.spawn(self._start_batch(group))
             self._admitted_changed.notify()
-            await self._changed.wait(
-                self._context.heartbeat_interval if self._speculative_outputs else math.inf
-            )
+            await self._changed.wait()
 
     def _is_valid(self, entry: Entry) -> bool:
         manifest = entry.manifest
@@ -258,23 +262,45 @@ class Relay:
             if keys.isdisjoint(entry.manifest.keys):
                 arriving.append(entry)
                 keys.update(entry.manifest.keys)
+        self._offer_times = {entry: self._offer_times.get(entry, get_time()) for entry in arriving}
         for group, output in list(self._speculative_outputs.items()):
             if not {*arriving, *self._list_waiting(group)}.issuperset(output.inputs):
                 self._cancel_speculation(group)
-        for group in dict.fromkeys(map(self._get_group, arriving)):
-            if not group[1] or not self._is_idle(group):
-                continue
-            is_root = self._is_root(group)
-            if self._batch_barrier.list_missing(
-                group[0], is_root, lambda key: key in keys or self._has_arrived(key)
-            ):
-                continue
-            inputs = self._list_waiting(group) + [item for item in arriving if self._get_group(item) == group]
-            inputs, current = self._group_inputs(inputs)[0], self._speculative_outputs.get(group)
-            if not current or set(current.inputs) != set(inputs):
+        for group in filter(self._is_idle, dict.fromkeys(map(self._get_group, arriving))):
+            predict_inputs = self._predict_site_inputs if group[1] else self._predict_remote_inputs
+            inputs = predict_inputs(group, [entry for entry in arriving if self._get_group(entry) == group])
+            current, is_root = self._speculative_outputs.get(group), self._is_root(group)
+            if inputs and not (current and set(current.inputs) == set(inputs)):
                 self._cancel_speculation(group)
                 self._speculative_outputs[group] = self._start_output(_Output(group, inputs, [], is_root))
                 self._prepare_upload_of_root(is_root)
+        if (
+            arriving or self._speculative_outputs
+        ):  # No signal tells that an input has stalled, or is nearly complete.
+            self._speculation_timer.schedule(SPECULATION_HEARTBEATS * self._context.heartbeat_interval)
+
+    def _predict_site_inputs(self, group: Group, arriving: list[Entry]) -> list[Entry]:
+        keys = {key for entry in arriving for key in entry.manifest.keys}
+        if self._batch_barrier.list_missing(
+            group[0], self._is_root(group), lambda key: key in keys or self._has_arrived(key)
+        ):
+            return []
+        return self._group_inputs(self._list_waiting(group) + arriving)[0]
+
+    def _predict_remote_inputs(self, group: Group, arriving: list[Entry]) -> list[Entry]:
+        """A copy from another site can take rounds, so its stream starts only a heartbeat before its estimated end."""
+
+        def estimate_remaining_seconds(entry: Entry) -> float:
+            share = len(entry.verified_chunks) / len(entry.chunk_layout.chunks)
+            return (get_time() - self._offer_times[entry]) * (1 - share) / share if share else math.inf
+
+        entry = min(arriving, key=estimate_remaining_seconds)
+        is_next = group not in self._speculative_outputs and not self._list_waiting(group)
+        return (
+            [entry]
+            if is_next and estimate_remaining_seconds(entry) < self._context.heartbeat_interval
+            else []
+        )
 
     def _cancel_speculation(self, group: Group) -> None:
         if output := self._speculative_outputs.pop(group, None):
