@@ -3,7 +3,8 @@
 import pytest
 
 from hubfleet.ledger.roster import Settings
-from simulator import Simulation, create_sites
+from simulator import Simulation, Site, create_sites
+from simulator.large_fleet import scale_flow_control
 from tests.simulation.fleets import create_config, find_host_with_role, run_to_round
 
 
@@ -57,3 +58,24 @@ def test_successor_keeps_the_hubs_of_a_coordinator_that_dies_before_its_first_pl
         simulation.run_until(lambda: 4 in simulation.history.views, 60, "round 4")
         live_hubs = {simulation.hosts[hub].name for hub in heartbeat.hubs if hub != heartbeat.coordinator}
         assert live_hubs <= set(simulation.history.views[4].hubs)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_downloads_leave_the_sources_that_lose_power_with_the_coordinator(seed):
+    sites = (Site(1, 500.0, 500.0),) * 6 + (Site(1, 100.0, 50.0),) * 12
+    settings = Settings(round_period=0.0, hub_count=3)
+    options = {"training_time": 1.0, "scaled_model_bytes": 8e6, "chunk_count": 12}
+    config = create_config(sites, settings=settings, **options)
+    with scale_flow_control(config.byte_scale), Simulation(config, seed) as simulation:
+        run_to_round(simulation, 2)
+        coordinator = find_host_with_role(simulation, "coordinator")
+        follower = coordinator.peer.components.follower
+        while not (follower.heartbeat and follower.heartbeat.candidate):
+            simulation.run_for(0.01)
+        simulation.run_for(1.0)
+        fast_hosts = [host for host in simulation.hosts[:6] if host is not coordinator]
+
+        for host in (coordinator, *fast_hosts[:3]):
+            host.lose_power()
+
+        assert simulation.wait_for_round(3) < settings.request_timeout

@@ -480,6 +480,7 @@ class Round:
             for hub in self._shard_progress:
                 assignment.failed_peers |= self._get_awaited_former_hubs(hub)
         if unusable := assignment.find_unusable(workers, now):
+            unusable |= assignment.find_unusable(make_bitmap(hubs), now)  # The new plan needs them all.
             assignment.exclude_peers(unusable, now)
             self.recorder.last_peers["failover"] = list_bits(unusable)
             self._start_plan(now)

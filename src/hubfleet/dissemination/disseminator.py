@@ -434,6 +434,7 @@ class ModelDisseminator:
         local, remote = policy.split_sources(sources, missing, avoided, now)
         download.request_chunks(local, context.transfer_engine.lan_downlink)
         download.request_chunks(remote, context.transfer_engine.wan_downlink)
+        download.abandon_sources(self._links.search.lost_peers)
         self._prefetcher.request_chunks(target, remote.keys() - download.failing_sources)
 
     async def _finish_delta(self, target: Target, delta: ModelBuffer, evaluation: DeltaEvaluation) -> None:

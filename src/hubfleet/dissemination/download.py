@@ -11,7 +11,7 @@ from hubfleet.dissemination.duplicates import ChunkRequest, DuplicatePolicy
 from hubfleet.dissemination.import_policy import ImportPolicy
 from hubfleet.dissemination.model_buffer import ModelBuffer, ReadModel
 from hubfleet.dissemination.target import Target
-from hubfleet.ledger.bitmap import list_bits
+from hubfleet.ledger.bitmap import has_bit, list_bits
 from hubfleet.ledger.record import RoundNumber
 from hubfleet.runtime.tasks import Signal, get_time, run_concurrently
 from hubfleet.transport.channel import BusyError, Message
@@ -240,6 +240,11 @@ class Download:
         """After delay seconds, let other sources be asked for the chunks that are now requested from source."""
         if link_failure := self._link_failures.pop(source, None):
             asyncio.get_running_loop().call_later(delay, link_failure.set_result, None)
+
+    def abandon_sources(self, lost_peers: int) -> None:
+        """Do not wait for the timeouts of a bitmap of peers that have missed a liveness check. A late chunk counts."""
+        for source in [item for item in self._link_failures if has_bit(lost_peers, item)]:
+            self.abandon_source(source, 0.0)
 
     def release_requests(self) -> None:
         """Call when this download is abandoned. After an outage, a request in TCP backoff must not hold the pacer."""
