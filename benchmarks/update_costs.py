@@ -26,7 +26,7 @@ import numpy as np
 from hubfleet import FitContext, FitResult
 from hubfleet.aggregation.manifest import MAX_BLOCK_BYTES
 from hubfleet.errors import InvalidUpdateError
-from hubfleet.ledger.roster import Settings
+from hubfleet.ledger.roster import Precision, Settings
 from hubfleet.model.arithmetic import measure_float32_norm
 from hubfleet.model.delta import compute_delta
 from hubfleet.model.files import encode_weights
@@ -90,8 +90,9 @@ def create_torch_trainer(name, site, settings):
     return TorchTrainer(module, lambda module, context: add_step(module.buffers()))
 
 
-def check_values(tensors, expected):
-    if any((tensor != expected).any() for tensor in tensors.values() if tensor.ndim):
+def check_values(tensors, expected, max_rms_error=0.0):
+    errors = (np.square(tensor - expected).mean() ** 0.5 for tensor in tensors.values() if tensor.ndim)
+    if not all(error <= max_rms_error for error in errors):
         raise SystemExit(f"a tensor does not have the value {expected}")
 
 
@@ -111,7 +112,7 @@ async def measure_adapter(factory_name, model, parameter_count, repeat_count):
     return durations[1:]
 
 
-def measure_client(directory, model, repeat_count):
+def measure_client(directory, model, repeat_count, precision):
     durations = defaultdict(list)
 
     @contextmanager
@@ -120,7 +121,8 @@ def measure_client(directory, model, repeat_count):
         yield
         durations[name].append(time.perf_counter() - start_time)
 
-    sites, settings = build_sites(FleetTable(3, 1)), Settings(round_period=0.0, collect_timeout=500.0)
+    sites = build_sites(FleetTable(3, 1))
+    settings = Settings(round_period=0.0, collect_timeout=500.0, precision=precision)
     with (
         closing(LoopbackNetwork(sites)) as network,
         closing(Fleet(directory, sites, network, model, settings)) as fleet,
@@ -133,7 +135,9 @@ def measure_client(directory, model, repeat_count):
             time.sleep(1.0)  # Lets the peers finish the previous round's disk work.
             with record_time("wait_for_model"):
                 weights = client.wait_for_model(base_round).weights
-            check_values(weights, 1 + STEP * base_round)
+            check_values(
+                weights, 1 + STEP * base_round, (precision == Precision.COMPACT) * STEP / 2 * base_round
+            )
             with record_time("copy"):
                 trained = {name: tensor.copy() for name, tensor in weights.items()}
             add_step(trained.values())
@@ -184,13 +188,14 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--parameters", type=int, default=20_000_000)
     parser.add_argument("--repeats", type=int, default=7)
+    parser.add_argument("--precision", type=Precision, default=Precision.EXACT)
     parser.add_argument("--directory", help="for the peers' data (default: the temporary directory)")
     arguments = parser.parse_args()
     if arguments.repeats < 1 or arguments.parameters < LAYER_COUNT:
         parser.error(f"--repeats must be at least 1, and --parameters at least {LAYER_COUNT}")
     model = encode_weights(create_weights(arguments.parameters))
     with tempfile.TemporaryDirectory(dir=arguments.directory) as name:
-        durations = measure_client(Path(name), model, arguments.repeats)
+        durations = measure_client(Path(name), model, arguments.repeats, arguments.precision)
         durations |= measure_floors(Path(name), model, arguments.repeats)
     factory_names = {
         "numpy": "PlainTrainer",

@@ -32,6 +32,8 @@ MAX_EXACT_SHARE = 1 / 16
 COEFFICIENT_TOLERANCE = 2.0**-48
 MAX_SIZE_RATIO = 2.75
 """Of the memory to the chunk's size. The float64 total has 2, and the 8-bit codes of a term 0.25."""
+MAX_SHARED_SIZE_RATIO = 0.5
+"""Up to this, as in a site of two, the idle buffer of the peer's own update fits beside the sums."""
 
 _Codes: TypeAlias = dict[range, tuple[float, Array]]
 """For the extent of each rounded piece of a term, the product of its weight and its step, and its codes."""
@@ -59,7 +61,6 @@ class RunningSum(Generic[KeyT]):
     """The methods block, and are thread-safe."""
 
     def __init__(self, codec: VectorCodec, index: int) -> None:
-        update_buffers.release_pages()
         self.terms: dict[KeyT, _Term] = {}
         self.index = index
         self.byte_count = 0
@@ -100,6 +101,8 @@ class RunningSum(Generic[KeyT]):
     def _append_codes(self, term: _Codes) -> None:
         self._pending.append(term)
         self.byte_count += sum(codes.nbytes for _, codes in term.values())
+        if self.byte_count > MAX_SHARED_SIZE_RATIO * self._codec.chunk_layout.sizes[self.index]:
+            update_buffers.release_pages()
         if self.byte_count > MAX_SIZE_RATIO * self._codec.chunk_layout.sizes[self.index]:
             self._total, self._pending = self._add_codes(self._total, self._pending), []
             self.byte_count = self._total.nbytes

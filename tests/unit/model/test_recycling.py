@@ -7,6 +7,7 @@ import pytest
 
 from hubfleet.aggregation.encoding import VectorCodec
 from hubfleet.aggregation.running_sum import RunningSum
+from hubfleet.codec.quantization import UPDATE_STEP_RATIO
 from hubfleet.model.files import encode_weights
 from hubfleet.model.header import extract_header
 from hubfleet.model.layout import Layout
@@ -77,11 +78,14 @@ def test_idle_pages_are_freed_when_the_model_gets_another_size(size):
     assert [index for index, item in enumerate(references) if item() is not None] == [1] * (size == SIZE)
 
 
-def test_running_sum_releases_the_idle_update_buffer():
-    references, weights = [], {"weight": np.zeros(5000, np.float32)}
+def test_running_sum_releases_the_idle_update_buffer_at_its_third_term():
+    references, values = [], np.ones(5000, np.float32)
+    codec = VectorCodec(Layout(extract_header(encode_weights({"weight": values})), ()))
+    chunk = codec.encode_update((0, 0), 1, values.tobytes(), {}, UPDATE_STEP_RATIO).chunks[0]
     update_buffers.release_pages()
     update_buffers.allocate(SIZE, track_pages(references))
-    assert references[0]() is not None
-
-    RunningSum(VectorCodec(Layout(extract_header(encode_weights(weights)), ())), 0)
+    running_sum = RunningSum(codec, 0)
+    for key in range(3):
+        assert references[0]() is not None
+        running_sum.add_term(key, 1, codec.decode_pieces(range(1), [chunk]))
     assert references[0]() is None
