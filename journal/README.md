@@ -525,6 +525,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Release 0.5.0 on separate machines](streaming-on-4000-peers.md)
 - [Storing a round as a delta beside a checkpoint](checkpoints.md)
 - [The chunk format](chunk-format.md)
+- [The CPU time of a box from its model to its update](update-passes.md)
 - [The roles of a large fleet](large-fleet-roles.md)
 - [What a round costs each peer](per-peer-protocol-cost.md)
 - [Encoded vectors, from the box to the hub](encoded-vectors.md)

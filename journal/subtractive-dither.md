@@ -31,10 +31,17 @@ Bits per value of 131,072 values, and the squared error over the squared step ra
 | 3% zeros, scattered | 2.19 | 1.98 | 0.161; 0.161 | 3.08 | 2.87 |
 | 8% | 2.18 | 2.13 | 0.152; 0.151 | 3.06 | 3.01 |
 | The difference of two bfloat16 models | 2.18 | 2.16 | 0.163; 0.152 | 3.08 | 3.05 |
+| A real update of the synthetic task's perceptron; the mean of six | 2.09; 2.11 | 1.82; 1.71 | 0.154; 0.164 for one | 3.00; 3.02 | 2.63; 2.56 |
+| The convolutions of a small network in PyTorch, with SGD or Adam | 2.19 | 1.74 | 0.165; 0.166 | 3.12 | 2.64 |
+| Its linear layer with SGD, of which dead units make a fifth zero | 1.74 | 1.74 | 0.107; 0.107 | 2.43 | 2.43 |
 
-No tested input became larger. The forecast of `init` keeps the earlier sizes, which values with many zeros still have.
+No tested input grew by more than 0.01 bits. The forecast of `init` keeps the earlier sizes, which values with many zeros still have.
 
-**Cost.** A new stored format: earlier releases refuse a subtractive chunk, and theirs decode as before.
+**The main benchmark,** 24 real peers on 10 shared cores, alternated, with this change alone: median rounds of 9.16, 10.79 and 8.90 s before, and 7.78, 10.02 and 8.48 s now. All runs passed. By calculation the links save 1.2 s.
+
+**Cost.** A new stored format: earlier releases refuse a subtractive chunk, and theirs decode as before. [Decoding and verifying](update-passes.md#changes) a batch takes about 4 ms more per 20M values, and a change, whose codes need 16 bits, about 13.
+The tables take up to 1 MB per peer. The largest peak RSS of those runs was 454, 421 and 463 MiB against 413, 401 and 395, at a mean that was 0 to 10 MiB higher. I did not find the cause, and later runs had 379 to 424.
+A running sum now bounds 16-bit codes by their largest value, since heavy tails need them more often.
 
 ## Not built
 | option | why not |

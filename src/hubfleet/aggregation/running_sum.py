@@ -43,6 +43,11 @@ def _weight_codes(weight: int, pieces: Sequence[Piece]) -> _Codes:
     return {extent: (weight * step, codes) for extent, _, step, codes in pieces if codes is not None}
 
 
+def _compute_code_bound(codes: Array) -> int:
+    """The range of int16 would leave too few bits for the weights."""
+    return 128 if codes.dtype == np.int8 else max(int(codes.max()), -int(codes.min()))
+
+
 def accumulate_codes(total: Array, coefficients: Sequence[float], rows: Sequence[Array]) -> None:
     """Add the products of coefficients and rows to the start of total."""
     matrix, vector, length = np.stack(rows), np.array(coefficients), BLOCK_LENGTH // 2
@@ -87,7 +92,7 @@ class RunningSum(Generic[KeyT]):
             for extent, raw_values, step, codes in pieces:
                 if codes is not None and extent in limits:
                     bound, min_step = limits[extent]
-                    limits[extent] = bound + weight * step * 256**codes.itemsize / 2, min(min_step, step)
+                    limits[extent] = bound + weight * step * _compute_code_bound(codes), min(min_step, step)
                 elif codes is not None or (
                     raw_values and not self._copy_raw_values(extent, raw_values, exact_values)
                 ):

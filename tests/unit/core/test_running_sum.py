@@ -120,3 +120,16 @@ def test_wrong_value_of_a_small_tensor_is_found(codec, monkeypatch):
     monkeypatch.setattr(codec.layout, "sum_weighted", sum_wrongly)
     with pytest.raises(WrongSumError):
         sum_after_arrivals(codec, chunks, weights, range(3), list_terms(weights, range(3)))
+
+
+def test_terms_with_16_bit_codes_and_large_sample_counts_are_not_read_again(codec):
+    """A subtractive piece needs 16 bits from 24 standard deviations, which heavy tails often exceed."""
+    rng, weights = np.random.default_rng(0), [10**9 + key for key in range(TERM_COUNT)]
+    chunks, terms = [draw_chunk(codec, rng) for _ in weights], list_terms(weights, range(TERM_COUNT))
+    pieces = codec.chunk_codec.decode_pieces(0, chunks[0])
+    assert any(piece.step and piece.codes.dtype == np.int16 for piece in pieces)
+
+    total, read_keys = sum_after_arrivals(codec, chunks, weights, range(TERM_COUNT), terms)
+
+    assert not read_keys
+    assert_equals_sum_in_order(codec, total, chunks, terms)
