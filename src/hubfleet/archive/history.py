@@ -133,12 +133,13 @@ class History:
     async def call(
         self, peer_id: int, request: Message, response_type: type[ResponseT], extra_timeout: float = 0.0
     ) -> tuple[ResponseT, Buffer]:
-        """Call peer_id, retrying BusyError for request_timeout. Forward only if it is in record.live_peers."""
+        """Call peer_id, retrying BusyError for request_timeout. Forward only to a live peer, or across a thin link."""
         context = self._context
         deadline = get_time() + context.settings.request_timeout
         while True:
             try:
-                may_forward = has_bit(context.ledger.record.live_peers, peer_id)
+                is_live = has_bit(context.ledger.record.live_peers, peer_id)
+                may_forward = is_live or context.messenger.find_thin_route(peer_id) is not None
                 return await context.messenger.call(
                     peer_id, request, response_type, may_forward=may_forward, extra_timeout=extra_timeout
                 )

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from itertools import chain, islice
 
 from hubfleet.ledger.bitmap import has_bit
-from hubfleet.ledger.roster import Roster
+from hubfleet.ledger.roster import Member, Roster
 
 GATEWAY_COUNT = 6
 MIN_GATEWAY_COUNT = 2
@@ -27,6 +27,12 @@ def has_thin_link(roster: Roster, peer_id: int) -> bool:
     member = roster.by_id.get(peer_id)
     is_slow = member is not None and member.hub_bytes_per_second < GATEWAY_COUNT * GATEWAY_BYTES_PER_SECOND
     return is_slow and peer_id not in roster.well_connected
+
+
+def crosses_thin_link(roster: Roster, member: Member, peer_id: int) -> bool:
+    """Return whether the path from member to peer_id leaves or enters a site with has_thin_link."""
+    is_thin = has_thin_link(roster, member.id) or has_thin_link(roster, peer_id)
+    return is_thin and peer_id not in roster.by_site.get(member.site, ())
 
 
 def select_gateways(roster: Roster, site_peer_ids: Sequence[int], live_peers: int) -> list[int]:

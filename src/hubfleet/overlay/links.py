@@ -7,11 +7,12 @@ Only the dialler limits the links, since one that this peer refused might be the
 import asyncio
 import math
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.overlay.fallback_addresses import FallbackDialler
-from hubfleet.overlay.gateways import count_gateways, select_gateways
+from hubfleet.overlay.gateways import count_gateways, crosses_thin_link, select_gateways
 from hubfleet.overlay.partition import PartitionGossip, PartitionMembership
 from hubfleet.overlay.reachability import (
     SCAN_HEARTBEATS,
@@ -22,8 +23,10 @@ from hubfleet.overlay.reachability import (
 from hubfleet.overlay.rendezvous import Rendezvous
 from hubfleet.overlay.search import PeerSearch
 from hubfleet.overlay.throttle import KEEPALIVE_HEARTBEATS, LinkThrottle
+from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.transport.channel import Channel, Kind, Message, encode_header
+from hubfleet.transport.messenger import Reply
 
 DIALLED_LINK_COUNT = 5  # With as many inbound links, the mean degree is 10.
 DIALLED_SITE_LINK_COUNT = 2
@@ -48,6 +51,10 @@ class Unlink(Message, frozen=True):
     """The link is retired. The connection stays open until it is idle, for replies in flight."""
 
 
+class HasQuorumContact(Message, frozen=True):
+    """Answered with the receiver's Links.has_quorum_contact."""
+
+
 class Links:
     def __init__(self, context: PeerContext, has_quorum_contact: Callable[[], bool]) -> None:
         self.channels: dict[Channel, bool] = {}
@@ -63,7 +70,7 @@ class Links:
         self._retry_times: dict[int, float] = {}
         self.search = PeerSearch(context)
         self.fallback = FallbackDialler(context)
-        self._rendezvous = Rendezvous(context)
+        self._rendezvous = Rendezvous(context, self.has_quorum_contact)
         self._partition = PartitionMembership(context, self.broadcast)
         self._scan = ReachabilityScan(context, self._partition, self._dial_probed_member)
         self._needs_test_dial = False
@@ -82,11 +89,19 @@ class Links:
         context.messenger.subscribe(Link, self._on_link)
         context.messenger.subscribe(PartitionGossip, self._on_gossip)
         context.messenger.subscribe(Unlink, self._on_unlink)
+        context.messenger.serve(HasQuorumContact, self._serve_contact)
+        context.messenger.black_holes.crosses_thin_link = self._crosses_thin_link
         context.messenger.may_redial = self._may_redial
         context.messenger.close_callbacks.append(self._remove)
 
     def has_quorum_contact(self) -> bool:
         return self._has_quorum_contact() or self.throttle.is_following_commits()
+
+    async def _serve_contact(self, sender: int, request: HasQuorumContact, payload: Buffer) -> Reply:
+        return self.has_quorum_contact(), b""
+
+    def _crosses_thin_link(self, peer_id: int) -> bool:
+        return crosses_thin_link(self._context.roster, self._context.member, peer_id)
 
     def get_peer_ids(self) -> list[int]:
         return list(dict.fromkeys(channel.peer_id for channel in self.channels))
@@ -193,12 +208,30 @@ class Links:
         candidates = [peer_id for peer_id in peer_ids if peer_id not in excluded and self._may_dial(peer_id)]
         self._context.rng.shuffle(candidates)
         for peer_id in sorted(candidates, key=lambda item: self._retry_times.get(item, -math.inf))[:count]:
+            self._dialling[peer_id] = False
+            self._context.tasks.spawn(self._dial_absent_peer(peer_id))
+
+    async def _dial_absent_peer(self, peer_id: int) -> None:
+        """The peers of a thin site miss liveness checks whenever it is congested, which links to them would prolong."""
+        context, has_contact = self._context, False
+        if context.messenger.find_thin_route(peer_id):
+            with suppress(OSError):
+                async with asyncio.timeout(context.settings.request_timeout):
+                    has_contact, _ = await context.messenger.call(
+                        peer_id, HasQuorumContact(), bool, may_forward=True
+                    )
+        if has_contact:
+            self._retry_times[peer_id] = get_time()
+            del self._dialling[peer_id]
+        else:
             self._request_time = get_time()
-            self._spawn_dial(peer_id, is_counted=False)
+            await self._dial(peer_id)
 
     def _may_dial(self, peer_id: int, is_redraw: bool = False) -> bool:
         """During a scan, a redraw searches outside the partition, and such dials share the site's probe rate."""
         if not self._context.is_dialable(peer_id):
+            return False
+        if self._crosses_thin_link(peer_id) and any(map(self._crosses_thin_link, self._dialling)):
             return False
         if not self._scan.is_running or self._context.is_in_site(peer_id):
             return True

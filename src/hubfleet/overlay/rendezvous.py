@@ -1,11 +1,13 @@
 """Keeps an outbound-only site reachable: its first gateways stay connected to a few dialable peers of other sites.
 
 Every peer derives those from its ledger, so a request needs no lookup and has at most three hops: rendezvous peer,
-gateway, target. See journal/outbound-only-sites.md.
+gateway, target. See journal/outbound-only-sites.md. The same peers carry the small requests to and from a site with
+a thin link, on a connection that they open on demand. See journal/handshakes-on-a-thin-link.md.
 """
 
 import itertools
 import math
+from collections.abc import Callable
 from contextlib import suppress
 from functools import cache
 from zlib import crc32
@@ -13,10 +15,11 @@ from zlib import crc32
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.ranking import mix_seed, shuffle_peers
-from hubfleet.overlay.gateways import select_gateways
+from hubfleet.overlay.gateways import has_thin_link, select_gateways
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import run_concurrently
 from hubfleet.transport.channel import Message
+from hubfleet.transport.forwarding import ThinRoute
 from hubfleet.transport.messenger import Reply
 
 RENDEZVOUS_PEER_COUNT = 3  # Only a commit replaces a failed one, and two remain until then.
@@ -29,11 +32,13 @@ class RefreshRoute(Message, frozen=True):
 
 
 class Rendezvous:
-    def __init__(self, context: PeerContext) -> None:
+    def __init__(self, context: PeerContext, has_quorum_contact: Callable[[], bool]) -> None:
         self._context = context
+        self._has_quorum_contact = has_quorum_contact
         self._get_peers = cache(self._select_peers)
         context.ledger_changed.subscribe(self._get_peers.cache_clear)
         context.messenger.list_rendezvous_peers = self._get_peers
+        context.messenger.find_thin_route = self._find_thin_route
         context.messenger.serve(RefreshRoute, self._serve_refresh)
 
     def _select_peers(self, site: str) -> list[int]:
@@ -45,16 +50,32 @@ class Rendezvous:
             is_absent = not any(has_bit(live_peers, item) for item in peer_ids)
             return is_absent, roster.is_slow_source(peer_ids[0]), mix_seed(seed, peer_ids[0])
 
-        sites = sorted(roster.dialable_sites.values(), key=get_rank)[:RENDEZVOUS_PEER_COUNT]
+        others = (peer_ids for name, peer_ids in roster.dialable_sites.items() if name != site)
+        sites = sorted(others, key=get_rank)[:RENDEZVOUS_PEER_COUNT]
         ranked = (select_gateways(roster, shuffle_peers(peer_ids, seed), live_peers) for peer_ids in sites)
         peers = itertools.chain.from_iterable(itertools.zip_longest(*ranked))
         return [item for item in peers if item is not None][:RENDEZVOUS_PEER_COUNT]
 
+    def _list_gateways(self, site: str) -> list[int]:
+        roster, live_peers = self._context.roster, self._context.ledger.record.live_peers
+        return select_gateways(roster, roster.by_site.get(site, ()), live_peers)[:CONNECTED_GATEWAY_COUNT]
+
     def _list_own_peers(self) -> list[int]:
-        context = self._context
-        gateways = select_gateways(context.roster, context.site_peer_ids, context.ledger.record.live_peers)
-        is_selected = context.peer_id in gateways[:CONNECTED_GATEWAY_COUNT]
-        return self._get_peers(context.member.site) if is_selected and context.is_outbound_only else []
+        context, site = self._context, self._context.member.site
+        is_selected = context.is_outbound_only and context.peer_id in self._list_gateways(site)
+        return self._get_peers(site) if is_selected else []
+
+    def _find_thin_route(self, target: int) -> ThinRoute | None:
+        """Without quorum contact the ledger may name only lost hops, and the overlay has no route either."""
+        context, roster = self._context, self._context.roster
+        thin_id = next((item for item in (context.peer_id, target) if has_thin_link(roster, item)), None)
+        if thin_id is None or context.is_in_site(target) or not context.is_dialable(target):
+            return None
+        site = roster.by_id[thin_id].site
+        inner, outer = self._list_gateways(site), self._get_peers(site)
+        if not (outer and self._has_quorum_contact()):
+            return None
+        return ThinRoute(inner, outer) if thin_id == context.peer_id else ThinRoute(outer, inner)
 
     async def run(self) -> None:
         context = self._context

@@ -13,7 +13,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from hubfleet.context import PeerContext
-from hubfleet.overlay.gateways import has_thin_link
+from hubfleet.overlay.gateways import crosses_thin_link
 from hubfleet.runtime.tasks import get_time
 from hubfleet.transport.channel import Channel, Message
 
@@ -107,8 +107,7 @@ class LinkThrottle:
             self._update_demand(channel, state)
 
     def _has_thin_rate(self, channel: Channel) -> bool:
-        roster = self._context.roster
-        return has_thin_link(roster, self._context.peer_id) or has_thin_link(roster, channel.peer_id)
+        return crosses_thin_link(self._context.roster, self._context.member, channel.peer_id)
 
     def _is_feed_silent(self) -> bool:
         return get_time() - self._feed_time > SILENT_FEED_HEARTBEATS * self._context.heartbeat_interval

@@ -72,6 +72,8 @@ class BlackHoleDetector:
 
         dial_peer takes a peer id and has_small_packets of Network.connect, and has no timeout.
         """
+        self.crosses_thin_link: Callable[[int], bool] = lambda peer_id: False
+        self._thin_diagnosis_time = -math.inf
         self._tasks = tasks
         self._directory = directory
         self._channels = channels
@@ -172,7 +174,8 @@ class BlackHoleDetector:
 
     async def _diagnose_path(self, peer_id: int, stalled: Channel | None) -> None:
         timeout = self._get_timeout()
-        if not (stalled and await _is_answering(stalled, b"", EMPTY_PROBE_TIMEOUT_SHARE * timeout)):
+        is_slow = stalled and await _is_answering(stalled, b"", EMPTY_PROBE_TIMEOUT_SHARE * timeout)
+        if not is_slow and self._admit_diagnosis(peer_id):
             with suppress(OSError):
                 async with asyncio.timeout(CONTROL_TIMEOUT_SHARE * timeout):
                     control = await self._dial_peer(peer_id, True)
@@ -180,8 +183,17 @@ class BlackHoleDetector:
                     if await self._drops_large_packets(control):
                         self._report_black_hole(control)
                     await asyncio.sleep(timeout)  # Keeps control open until VerifyConnections has arrived.
+        if not is_slow:
             await asyncio.sleep(timeout / 2)  # Limits the rate of handshakes on a congested link.
         self._diagnosed_peers.remove(peer_id)
+
+    def _admit_diagnosis(self, peer_id: int) -> bool:
+        """All connections across a thin link stall together, and a handshake for each would prolong that."""
+        if self.crosses_thin_link(peer_id) and not self._is_verifying():
+            if self._is_recent(self._thin_diagnosis_time):
+                return False
+            self._thin_diagnosis_time = get_time()
+        return True
 
     async def _drops_large_packets(self, control: Channel) -> bool:
         """control is a connection with small packets on the same path. Raises OSError.

@@ -1,7 +1,7 @@
 """Requests that other peers forward. Both ends sign, so that no intermediate peer can impersonate either."""
 
 from collections.abc import Callable
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 
@@ -25,6 +25,15 @@ class Forward(Message, frozen=True):
     signature: Signature
     extra_timeout: Annotated[float, msgspec.Meta(ge=0)] = 0.0
     """The argument of Messenger.call, which every hop applies. Like hops_left, it is not signed."""
+    avoids_thin_dials: bool = False
+    """No hop dials target across a thin link, unless it is the last one or a neighbour of target. Not signed."""
+
+
+class ThinRoute(NamedTuple):
+    """The peers on both sides of a thin link that carry a site's small requests, the preferred ones first."""
+
+    near_hops: list[int]
+    far_hops: list[int]
 
 
 class ForwardReply(Message, frozen=True):

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Awaitable, Callable, Iterable
 from contextlib import nullcontext, suppress
 from dataclasses import dataclass, field
@@ -34,7 +35,7 @@ from hubfleet.transport.channel import (
     decode_response,
     encode_header,
 )
-from hubfleet.transport.forwarding import Forward, ForwardReply, ForwardSigner
+from hubfleet.transport.forwarding import Forward, ForwardReply, ForwardSigner, ThinRoute
 from hubfleet.transport.keyring import Keyring
 from hubfleet.transport.network import Connection, Network, WrongPeerError
 
@@ -97,6 +98,8 @@ class Messenger:
         self.find_next_hop: Callable[[int], int | None] = lambda target: None
         self.list_rendezvous_peers: Callable[[str], list[int]] = lambda site: []
         """Returns the peers to which an outbound-only site keeps connections."""
+        self.find_thin_route: Callable[[int], ThinRoute | None] = lambda target: None
+        """Returns None unless a dial to target would cross a thin link."""
         self.on_dial_ended: Callable[[int, float], None] = lambda peer_id, seconds: None
         """Receives the duration of each open_channel call that succeeds or times out."""
         self.check_dial_rate: Callable[[], None] = lambda: None
@@ -117,6 +120,8 @@ class Messenger:
         self._dials: dict[int, tuple[asyncio.Task[Channel | None], float]] = {}
         self._unreachable: set[int] = set()
         self._failed_dials: set[int] = set()
+        self._failure_times: dict[int, float] = {}
+        """When each hop last failed to take a Forward."""
         self._subscriptions: dict[
             str, tuple[msgspec.msgpack.Decoder[Any], Callable[[Channel, Any], None]]
         ] = {}
@@ -399,19 +404,25 @@ class Messenger:
 
         With may_forward, the request goes through other peers while peer_id cannot be dialled. One to an
         outbound-only site always may. RefusedError comes from peer_id, and not from a peer on the way.
+        A small request with may_forward starts no dial across a thin link, where handshakes between all pairs of
+        peers would take more than the models do (promise P4).
         """
         if peer_id == self._peer_id:
             reply: Reply = await self._services[type(request).__name__].handler(peer_id, request, payload)
             return reply
+        is_small = not (len(payload) or request.has_bulk_response)
+        avoids_thin_dials = may_forward and is_small and self._needs_thin_dial(peer_id)
         if not self._directory.is_dialable(peer_id):
             with suppress(ConnectionError, TimeoutError):
                 return await self._call_directly(peer_id, request, response_type, payload, extra_timeout)
-        elif not may_forward or await self._is_reachable(peer_id) or self._find_fallback_link(peer_id):
+        elif not may_forward or (not avoids_thin_dials and await self._can_call_directly(peer_id)):
             return await self._call_directly(peer_id, request, response_type, payload, extra_timeout)
         if self._directory.get_address(peer_id) is None:
             raise ConnectionError(f"peer {peer_id} is not enrolled")
         forward = self._signer.sign_request(peer_id, request, payload)
-        forward = msgspec.structs.replace(forward, extra_timeout=extra_timeout)
+        forward = msgspec.structs.replace(
+            forward, extra_timeout=extra_timeout, avoids_thin_dials=avoids_thin_dials
+        )
         forward_reply, payload = await self._send_forward(forward, payload, may_forward)
         self._signer.verify_reply(forward, forward_reply, payload)
         return decode_response(forward_reply.response, response_type), payload
@@ -495,18 +506,24 @@ class Messenger:
                 await asyncio.wait([dial], timeout=remaining)
         return self._find_pooled(peer_id) is not None
 
+    async def _can_call_directly(self, peer_id: int) -> bool:
+        return await self._is_reachable(peer_id) or self._find_fallback_link(peer_id) is not None
+
+    def _needs_thin_dial(self, peer_id: int) -> bool:
+        has_connection = peer_id in self._dials or self._find_pooled(peer_id)
+        return not has_connection and self.find_thin_route(peer_id) is not None
+
     # Forwarding
 
     async def _send_forward(
         self, forward: Forward, payload: Buffer, may_forward: bool
     ) -> tuple[ForwardReply, Buffer]:
-        """Try the rendezvous peers of an outbound-only target, and then the overlay's route. Raises OSError."""
-        site = self._directory.get_site(forward.target)
-        hops = (
-            []
-            if site is None or self._directory.is_dialable(forward.target)
-            else self.list_rendezvous_peers(site)
-        )
+        """Try the rendezvous peers or the ThinRoute of the target, and then the overlay's route. Raises OSError."""
+        site, hops = self._directory.get_site(forward.target), []
+        if site is not None and not self._directory.is_dialable(forward.target):
+            hops = self.list_rendezvous_peers(site)
+        elif forward.avoids_thin_dials and (route := self.find_thin_route(forward.target)):
+            hops = route.near_hops
         short_forward, has_reached_site = msgspec.structs.replace(forward, hops_left=1), False
         for hop in sorted(hops, key=lambda item: (item != self._peer_id, item in self._unreachable)):
             if hop == self._peer_id:
@@ -517,7 +534,8 @@ class Messenger:
                 continue
             if isinstance(reply, ForwardReply):
                 return reply, data
-            if has_reached_site := self._directory.get_site(reply) == site:
+            has_crossed_thin_link = forward.avoids_thin_dials and reply not in (hop, self._peer_id)
+            if has_reached_site := has_crossed_thin_link or self._directory.get_site(reply) == site:
                 break
         if may_forward or not has_reached_site:
             reply, data = await self._pass_on(self._peer_id, forward, payload)
@@ -529,12 +547,29 @@ class Messenger:
         """A route back to sender is refused, or a request to a dead peer would use all its hops on one link."""
         if forward.hops_left == 1 and not self._directory.is_dialable(forward.target):
             next_hop = self._find_connected_peer(self._directory.get_site(forward.target))
+        elif (
+            forward.hops_left == 1
+            and forward.avoids_thin_dials
+            and (route := self.find_thin_route(forward.target))
+        ):
+            next_hop = self._select_far_hop(route)
         else:
             next_hop = self.find_next_hop(forward.target)
         if next_hop is None or next_hop == sender or forward.hops_left <= 0:
             return self._peer_id, b""
         return await self._call_hop(
             next_hop, msgspec.structs.replace(forward, hops_left=forward.hops_left - 1), payload
+        )
+
+    def _select_far_hop(self, route: ThinRoute) -> int:
+        """Return a connected hop, or else one whose dial is in progress, or else the one that has failed longest ago."""
+        return min(
+            route.far_hops,
+            key=lambda item: (
+                not self._find_pooled(item),
+                item not in self._dials,
+                self._failure_times.get(item, -math.inf),
+            ),
         )
 
     def _find_connected_peer(self, site: str | None) -> int | None:
@@ -547,12 +582,18 @@ class Messenger:
         try:
             return await self._call_directly(hop, forward, ForwardReply | int, payload, forward.extra_timeout)  # type: ignore[arg-type]
         except (ConnectionError, TimeoutError):
+            self._failure_times[hop] = get_time()
             return self._peer_id, b""
 
     async def _serve_forward(self, sender: int, forward: Forward, payload: Buffer) -> Reply:
         if (target := forward.target) != self._peer_id:
             is_last_hop = forward.hops_left <= 0
-            if is_last_hop or await self._is_reachable(target) or self._find_fallback_link(target):
+            avoids_dial = (
+                forward.avoids_thin_dials
+                and self._needs_thin_dial(target)
+                and not any(item.is_link and item.peer_id == target for item in self._channels.values())
+            )
+            if is_last_hop or (not avoids_dial and await self._can_call_directly(target)):
                 return await self._call_hop(target, forward, payload)
             return await self._pass_on(sender, forward, payload)
         origin = self._signer.verify_request(forward, payload)
