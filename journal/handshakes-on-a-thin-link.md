@@ -1,0 +1,28 @@
+# Handshakes filled a thin link
+
+**Found by** independent tests of a returning site on 128 kbit/s, and then by a sweep of random fleets for which `init` gives no warning (`experiments/thin_site_sweep.py`).
+All figures are simulated, with 3,000 bytes each way per handshake.
+
+**Cause.** Any peer may ask any other, and each pair needs a handshake: 0.2 s of such a link. After an outage, 13 peers started 1,400 dials in 80 s, for archive checks, symbols and offers.
+Above 26 at a time they all timed out, and were repeated. Three mechanisms then added more: the search dialled the peers that had missed a liveness check, the black-hole diagnosis
+dialled for each stalled connection, and each hop of a forwarded request dialled its target. Earlier limits applied only while the site had no quorum contact.
+
+**Fix.** All of it applies only to a site with a [stated thin rate](thin-sites.md).
+
+- A small request that may be forwarded starts no dial across the link. It goes through the site's first gateway and one of its rendezvous peers, as for a site behind NAT, and then by the overlay. A pooled connection is still used, and payloads still dial.
+- The search asks an absent peer on that route whether it has quorum contact, and dials only if not.
+- A peer has one link dial across a thin link at a time, and starts one diagnosis per minute.
+
+| fleet, longest lag after the outage | with the throttle alone | now |
+| --- | --- | --- |
+| 9 peers on 128 kbit/s, compact, rounds of 2 s (seed 17) | Over 120 s | 12 s |
+| 13 peers, uplink of 128 kbit/s, power loss (seed 20) | 55 to 64 s | 10 s |
+
+**What failed.** The route alone left seed 17 above 120 s: the search made 150 dials in that time.
+
+**Not built.** A budget of dials per peer. At a tenth of the link, each of 13 peers could dial once in 50 s, and every new round with a replica in that site would wait for it.
+
+**Cost.** A forwarded request carries a certificate each way, about a quarter of a handshake. The simulator's certificates are smaller. A request waits for a timeout if a hop hangs.
+The search reaches a peer behind a thin link up to 5 s later.
+
+**Tests.** `tests/simulation/test_thin_links.py`, and the 64 peers of `test_site_on_a_slow_link_catches_up_after_an_outage`.
