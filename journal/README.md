@@ -157,6 +157,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [An uploaded batch missed round after round](uploaded-batch-missed-rounds.md)
 - [Control traffic](control-traffic.md)
 - [Control traffic of short rounds delays a slow site (reduced, still open)](control-traffic-delayed-a-slow-site.md)
+- [Handshakes filled a thin link](handshakes-on-a-thin-link.md)
 - [Lookups of a lost site's names blocked every dial](dns-timeouts.md)
 - [No limit on inbound overlay links](inbound-link-limit.md)
 - [Outbound-only sites](outbound-only-sites.md)

@@ -562,7 +562,7 @@ class Messenger:
         )
 
     def _select_far_hop(self, route: ThinRoute) -> int:
-        """Return a connected hop, or else one whose dial is in progress, or else the one that has failed longest ago."""
+        """Prefer a connected hop, then one whose dial is in progress, then the one that failed longest ago."""
         return min(
             route.far_hops,
             key=lambda item: (
