@@ -25,7 +25,7 @@ from hubfleet.aggregation.vector_store import VectorKind, VectorStore
 from hubfleet.codec.checksum import combine_checksums
 from hubfleet.codec.quantization import CHANGE_STEP_RATIO, SITE_STEP_RATIO, Rounding
 from hubfleet.ledger.record import Update
-from hubfleet.ledger.roster import Settings
+from hubfleet.ledger.roster import Precision, Settings
 from hubfleet.model.files import encode_weights
 from hubfleet.model.header import extract_header
 from hubfleet.model.layout import Layout
@@ -59,8 +59,13 @@ def create_batches(codec: VectorCodec, shard: range, seed: int) -> list[tuple[Ma
 async def measure_hub(layout: Layout, hub: int, irregular_count: int, seed: int, directory: Path) -> str:
     """irregular_count batches miss the close, and as many have half their weight."""
     record = SimpleNamespace(data=b"", body=SimpleNamespace(model=SimpleNamespace(size=layout.model_size)))
-    context = mock.Mock(peer_id=0, disk=LocalDisk(directory), tasks=TaskOwner(), settings=Settings())
-    context.ledger.record = record
+    context = mock.Mock(
+        peer_id=0,
+        disk=LocalDisk(directory),
+        tasks=TaskOwner(),
+        settings=Settings(precision=Precision.COMPACT),
+    )
+    context.ledger.record, context.roster.hub_count = record, SHARD_COUNT
     store, published = VectorStore(context, layout, mock.Mock(), print, print), []
     reducer = ShardReducer(
         context, mock.Mock(), store, lambda number, first, chunks: published.extend(chunks)
@@ -82,7 +87,9 @@ async def measure_hub(layout: Layout, hub: int, irregular_count: int, seed: int,
     async def receive_batch(manifest: Manifest, chunks: list[Any]) -> None:
         entry = store.open_entry(manifest, VectorKind.SHARD)
         for index, chunk in zip(shard, chunks, strict=True):
-            await store.write(entry, entry.chunk_layout.get_blocks(range(index, index + 1)), [chunk])
+            blocks = entry.chunk_layout.get_blocks(range(index, index + 1))
+            if not await store.try_buffer_blocks(entry, blocks, chunk):
+                await store.write(entry, blocks, [chunk])
 
     start_time = time.process_time()
     await asyncio.gather(*itertools.starmap(receive_batch, batches))

@@ -521,6 +521,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 
 - [8-bit batches](eight-bit-batches.md)
 - [A fifth fewer bytes at the same error](subtractive-dither.md)
+- [A hub verifies rounded shards in memory, on its event loop](shards-in-memory.md)
 - [A model of many tensors exceeded the documented memory](many-tensors-exceeded-the-memory.md)
 - [No ping found a starved hub or relay](starved-peers.md)
 - [Release 0.5.0 on separate machines](streaming-on-4000-peers.md)

@@ -16,7 +16,7 @@ from typing import Annotated, NamedTuple
 import msgspec
 
 from hubfleet.aggregation.routes import send_report
-from hubfleet.aggregation.vector_files import Entry, EntryState
+from hubfleet.aggregation.vector_files import Entry
 from hubfleet.aggregation.vector_store import VectorStore
 from hubfleet.archive.space import measure_vector_space
 from hubfleet.context import PeerContext
@@ -75,7 +75,7 @@ class _Reservation:
 
     @property
     def has_data(self) -> bool:
-        return self.entry is not None and (self.entry.state != EntryState.EMPTY or self.entry.lock.locked())
+        return self.entry is not None and (bool(self.entry.digests) or self.entry.lock.locked())
 
     @property
     def size(self) -> int:
@@ -99,6 +99,7 @@ class ShardAdmission:
         self._measurement_task: asyncio.Task[None] | None = None
         self._report_task: asyncio.Task[None] | None = None
         context.ledger_changed.subscribe(self._on_ledger_changed)
+        current_plan.changed.subscribe(self._on_plan_changed)
         vector_store.changed.subscribe(self._remove_obsolete)
         context.messenger.serve(ReserveShard, self._serve_reservation)
         context.messenger.serve(ReleaseShard, self._serve_release)
@@ -148,12 +149,21 @@ class ShardAdmission:
         }
 
     async def _refresh_capacity(self) -> None:
-        """If the disk hangs or fails, the previous measurement stands, and the writes report the fault."""
+        """Wait only for the first measurement of a round. If the disk hangs or fails, the writes report that."""
         interval = self._context.heartbeat_interval
         if get_time() >= self._measurement_time + MEASUREMENT_HEARTBEATS * interval:
-            if self._measurement_task is None or self._measurement_task.done():
-                self._measurement_task = self._context.tasks.spawn(self._measure_capacity())
-            await asyncio.wait([self._measurement_task], timeout=interval)
+            task = self._start_measurement()
+            if self._measurement_time == -math.inf:
+                await asyncio.wait([task], timeout=interval)
+
+    def _start_measurement(self) -> asyncio.Task[None]:
+        if self._measurement_task is None or self._measurement_task.done():
+            self._measurement_task = self._context.tasks.spawn(self._measure_capacity())
+        return self._measurement_task
+
+    def _on_plan_changed(self) -> None:
+        if (plan := self._current_plan.plan) and self._context.peer_id in plan.hubs:
+            self._start_measurement()
 
     async def _measure_capacity(self) -> None:
         store = self._vector_store

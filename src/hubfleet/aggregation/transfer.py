@@ -556,7 +556,11 @@ class Transfers:
             await self._vector_store.write(entry, blocks, [payload])
             return await self._vector_store.is_stored(entry)
 
-        is_stored, window_key = await self._run_while_writable(store_blocks()), _get_window_key(sender, entry)
+        if await self._vector_store.try_buffer_blocks(entry, blocks, payload):
+            is_stored = entry.is_complete
+        else:
+            is_stored = await self._run_while_writable(store_blocks())
+        window_key = _get_window_key(sender, entry)
         window_bytes = self._receive_windows.renew_window(
             window_key, len(payload), get_time(), self._context.settings.request_timeout
         )

@@ -1,6 +1,6 @@
 """The file of one vector: its encoded chunks from offset 0 and, for an update, its manifest at offset vector_size.
 
-The space between them is a hole. The digest of each block is in memory.
+The space between them is a hole. The digest of each block is in memory. A rounded shard can stay in memory itself.
 """
 
 import asyncio
@@ -25,7 +25,7 @@ from hubfleet.aggregation.manifest import (
 from hubfleet.aggregation.running_sum import RunningSum
 from hubfleet.codec.chunks import CorruptChunkError, Piece
 from hubfleet.errors import InvalidUpdateError
-from hubfleet.runtime.buffers import DIGEST_SIZE, Buffer
+from hubfleet.runtime.buffers import DIGEST_SIZE, Buffer, compute_digest
 from hubfleet.runtime.tasks import get_time
 from hubfleet.storage.disk import Disk
 from hubfleet.storage.durable import (
@@ -85,7 +85,9 @@ class Entry:
     described_count: int | None = None
     """The number of chunks that a provisional manifest describes, or None if it is final. See manifest_patch.py."""
     digests: dict[int, bytes] = field(default_factory=dict)
-    """The digest of each block that is in the file."""
+    """The digest of each block that is in the file or in buffers."""
+    buffers: dict[int, bytes] = field(default_factory=dict)
+    """The blocks of a shard that are in memory instead of the file."""
     verified_chunks: set[int] = field(default_factory=set)
     stored_bytes: int = 0
     """Of the blocks in digests."""
@@ -140,6 +142,8 @@ class VectorFiles:
         self.can_read = True
         self.running_sums: dict[tuple[bool, int, int], RunningSum[Entry]] = {}
         """By Entry.is_shard, the base round and the chunk index."""
+        self.buffered_bytes = 0
+        """Of Entry.buffers. Only the event loop changes it."""
         self._peer_id = peer_id
         self._disk = disk
         self._codec = codec
@@ -158,42 +162,60 @@ class VectorFiles:
             _check_update(entry.manifest, [entry.digests[index] for index in chunk_layout.blocks])
             self._write_trailer(entry)
 
+    def buffer_blocks(self, entry: Entry, blocks: range, data: Buffer) -> None:
+        """Like write_blocks, for blocks of one chunk of a shard. It takes about a millisecond, and has no I/O."""
+        chunk_layout, view = entry.chunk_layout, memoryview(data)
+        for index in blocks:
+            start = (index - blocks.start) * chunk_layout.block_size
+            entry.buffers[index] = bytes(view[start : start + chunk_layout.block_size])
+        stored_bytes = entry.stored_bytes
+        entry.add_digests(blocks, [compute_digest(entry.buffers[index]) for index in blocks])
+        self.buffered_bytes += entry.stored_bytes - stored_bytes
+        chunks = chunk_layout.get_covering_chunks(blocks)
+        if all(map(entry.buffers.__contains__, blocks := chunk_layout.get_blocks(chunks))):
+            self._verify_data(entry, chunks, b"".join(entry.buffers[index] for index in blocks))
+
     def _verify_chunks(self, entry: Entry, chunks: range) -> None:
         """Read back those of chunks that are whole, so that a wrong or unreadable one is never confirmed."""
-        codec, chunk_layout, checksum = self._codec, entry.chunk_layout, entry.manifest.get_checksum()
-        is_own_update = entry.kind == VectorKind.UPDATE and entry.manifest.updates[0].peer == self._peer_id
+        chunk_layout = entry.chunk_layout
         whole = [
             index
             for index in chunks
             if all(map(entry.digests.__contains__, chunk_layout.get_blocks(range(index, index + 1))))
         ]
         while whole:
-            chunks = codec.chunk_layout.pop_chunks(whole, MAX_VERIFIED_BYTES)
+            chunks = self._codec.chunk_layout.pop_chunks(whole, MAX_VERIFIED_BYTES)
             try:
                 data = self.read_blocks(entry, chunk_layout.get_blocks(chunks))
             except OSError as error:
                 self.can_read = False
                 raise ReadBackError(f"it cannot read a vector that it has just written: {error}") from error
             self.can_read = True
-            with self._verification_lock, suppress(CorruptChunkError):
-                pieces = codec.decode_pieces(chunks, chunk_layout.split_chunks(chunks, data))
-                if codec.matches_checksum(chunks, pieces, checksum):
-                    if not is_own_update:
-                        self._add_to_running_sums(entry, pieces)
-                    entry.verified_chunks.update(chunks)
-                    continue
-            if is_own_update:
-                digest = entry.manifest.digest.hex()
-                raise WrongEncodingError(
-                    f"the encoding {digest} of its own update does not match its checksum"
-                )
-            raise CorruptionError(CHECKSUM_ERROR_REASON)
+            with self._verification_lock:
+                self._verify_data(entry, chunks, data)
+
+    def _verify_data(self, entry: Entry, chunks: range, data: Buffer) -> None:
+        is_own_update = entry.kind == VectorKind.UPDATE and entry.manifest.updates[0].peer == self._peer_id
+        with suppress(CorruptChunkError):
+            pieces = self._codec.decode_pieces(chunks, entry.chunk_layout.split_chunks(chunks, data))
+            if self._codec.matches_checksum(chunks, pieces, entry.manifest.get_checksum()):
+                if not is_own_update:
+                    self._add_to_running_sums(entry, pieces)
+                entry.verified_chunks.update(chunks)
+                return
+        if is_own_update:
+            digest = entry.manifest.digest.hex()
+            raise WrongEncodingError(f"the encoding {digest} of its own update does not match its checksum")
+        raise CorruptionError(CHECKSUM_ERROR_REASON)
 
     def _add_to_running_sums(self, entry: Entry, pieces: list[Piece]) -> None:
         sums, size = self.running_sums, self._codec.chunk_layout.chunk_size
         is_shard = entry.is_shard
         byte_count = sum(item.byte_count for key, item in sums.copy().items() if key[0] == is_shard)
-        if max(byte_count, 0 if is_shard else self._codec.layout.vector_size) > MAX_RUNNING_SUM_BYTES:
+        vector_size = self._codec.layout.vector_size
+        if (
+            byte_count + self.buffered_bytes if is_shard else max(byte_count, vector_size)
+        ) > MAX_RUNNING_SUM_BYTES:
             return
         for index, group in itertools.groupby(pieces, lambda piece: piece.extent.start // size):
             chunk, key = list(group), (is_shard, entry.manifest.base_round, index)
@@ -202,18 +224,28 @@ class VectorFiles:
                 running_sum.add_term(entry, entry.manifest.sample_count, chunk)
 
     def read_blocks(self, entry: Entry, blocks: range) -> bytes:
-        chunk_layout = entry.chunk_layout
-        offset = chunk_layout.get_offset(blocks)
+        if entry.buffers:
+            data = b"".join(
+                entry.buffers[index]
+                if index in entry.buffers
+                else self._read_file(entry, range(index, index + 1))
+                for index in blocks
+            )
+        else:
+            data = self._read_file(entry, blocks)
+        if entry.chunk_layout.compute_digests(blocks, data) != [entry.digests[index] for index in blocks]:
+            raise CorruptionError(f"{entry.path} is damaged")
+        return data
+
+    def _read_file(self, entry: Entry, blocks: range) -> bytes:
+        offset, size = entry.chunk_layout.get_offset(blocks), entry.chunk_layout.get_size(blocks)
         try:
-            data = self._disk.read(entry.path, offset, chunk_layout.get_size(blocks))
+            return self._disk.read(entry.path, offset, size)
         except FileNotFoundError:
             if entry.kind != VectorKind.UPDATE:
                 raise
             # Another thread may have finished the fsync, and renamed the file.
-            data = self._disk.read(name_update(entry.manifest), offset, chunk_layout.get_size(blocks))
-        if chunk_layout.compute_digests(blocks, data) != [entry.digests[index] for index in blocks]:
-            raise CorruptionError(f"{entry.path} is damaged")
-        return data
+            return self._disk.read(name_update(entry.manifest), offset, size)
 
     def read_update(self, path: str, evicts_cache: bool) -> Entry:
         disk = self._disk

@@ -21,9 +21,10 @@ from typing import Any
 from hubfleet.aggregation.encoding import VectorCodec, WrongSumError
 from hubfleet.aggregation.manifest import Manifest
 from hubfleet.aggregation.manifest_patch import MISMATCH_REASON, ManifestPatch, apply_patch
-from hubfleet.aggregation.running_sum import RunningSum
+from hubfleet.aggregation.running_sum import MAX_SIZE_RATIO, RunningSum
 from hubfleet.aggregation.vector_files import (
     CHECKSUM_ERROR_REASON,
+    MAX_RUNNING_SUM_BYTES,
     UPDATE_DIRECTORY,
     Entry,
     EntryState,
@@ -42,6 +43,7 @@ from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
 from hubfleet.model.layout import Layout
 from hubfleet.overlay.plan import PHASE_ONE_HEARTBEATS, CurrentPlan, is_large_plan
 from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.memory_limit import PEER_BUFFER_COUNT
 from hubfleet.runtime.tasks import ResultT, Signal, get_time, run_until_first
 from hubfleet.storage.disk import BulkQueue, is_out_of_space
 from hubfleet.storage.durable import (
@@ -106,6 +108,7 @@ class VectorStore:
         self._commit_time = self._space_error_time = -math.inf
         self._files = VectorFiles(context.disk, self.codec, context.peer_id)
         self._file_count = 0
+        self._buffer_lock = asyncio.Lock()
         self._are_loaded_names_synced = True
 
     @property
@@ -288,6 +291,52 @@ class VectorStore:
         return [
             item for item in self.entries.values() if item.kind == VectorKind.UPDATE and not item.is_complete
         ]
+
+    def get_buffer_limit(self) -> int:
+        """Return how many bytes of shards may be in memory. They share MAX_RUNNING_SUM_BYTES with their sums."""
+        context, size = self._context, self.layout.vector_size
+        has_room = context.memory_limit.has_room(self.layout.buffer_size, PEER_BUFFER_COUNT + 1)
+        if not (context.settings.is_compact and has_room):
+            return 0
+        sum_bytes = int(MAX_SIZE_RATIO * size / context.roster.hub_count)
+        return max(0, min(size, MAX_RUNNING_SUM_BYTES - sum_bytes))
+
+    async def try_buffer_blocks(self, entry: Entry, blocks: range, payload: Buffer) -> bool:
+        """Like write, for a shard that fits in memory. Return False if write must follow. Raises OSError.
+
+        It computes on the event loop, one chunk per iteration: a thread spends as long again on passing the GIL.
+        See journal/shards-in-memory.md.
+        """
+        chunk_layout, view = entry.chunk_layout, memoryview(payload)
+        for index in chunk_layout.get_covering_chunks(blocks):
+            whole = chunk_layout.get_blocks(range(index, index + 1))
+            part = range(max(whole.start, blocks.start), min(whole.stop, blocks.stop))
+            start = chunk_layout.get_offset(part) - chunk_layout.get_offset(blocks)
+            data = view[start : start + chunk_layout.get_size(part)]
+            if not self._can_buffer(entry, len(data)):
+                return False
+            async with self._buffer_lock:
+                if not self._can_buffer(entry, len(data)):
+                    return False
+                self._buffer_blocks(entry, part, data)
+                await asyncio.sleep(0)
+        return self.contains(entry)
+
+    def _can_buffer(self, entry: Entry, byte_count: int) -> bool:
+        has_file = entry.state != EntryState.EMPTY or entry.lock.locked()
+        is_eligible = entry.is_shard and self.contains(entry) and not has_file
+        return is_eligible and self._files.buffered_bytes + byte_count < self.get_buffer_limit()
+
+    def _buffer_blocks(self, entry: Entry, blocks: range, data: Buffer) -> None:
+        try:
+            self._files.buffer_blocks(entry, blocks, data)
+        except CorruptionError:
+            self.remove([entry])
+            raise
+        entry.used_time = get_time()
+        if entry.has_all_chunks:
+            entry.state = EntryState.COMPLETE
+            self.changed.notify()
 
     async def write(
         self, entry: Entry, blocks: range, parts: Sequence[Buffer], digests: Sequence[bytes] | None = None
@@ -506,6 +555,7 @@ class VectorStore:
             return
         for entry in entries:
             del self.entries[entry.key]
+            self._files.buffered_bytes -= sum(map(len, entry.buffers.values()))
             if entry.is_durable and self.is_open(entry.manifest):
                 self._unloaded_names[entry.update_id] = False
         obsolete = [
