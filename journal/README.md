@@ -124,6 +124,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A series of changes restarted a download again and again](changes-restarted-a-download.md)
 - [A site whose peers could not dial each other was found too slowly](site-without-dials-not-found.md)
 - [A site with a saturated uplink lags although its downlink is fast](saturated-uplink-delays-downloads.md)
+- [A third of the fleet loses power with the coordinator](failover-during-the-download.md)
 - [Catching up by deltas](catch-up-by-deltas.md)
 - [Catching up within 60 s](catch-up.md)
 - [Every site was shown as lagging with `--max-staleness 0`](lag-without-a-staleness-window.md)
@@ -529,6 +530,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [The chunk format](chunk-format.md)
 - [The CPU time of a box from its model to its update](update-passes.md)
 - [The roles of a large fleet](large-fleet-roles.md)
+- [The two fastest sites could not reach each other](two-sites-without-a-route.md)
 - [What a round costs each peer](per-peer-protocol-cost.md)
 - [Encoded vectors, from the box to the hub](encoded-vectors.md)
 - [Summing rounded batches as they arrive](running-sums.md)

@@ -325,6 +325,7 @@ class Links:
         for channel, is_dialled in list(self.channels.items()):
             if now - channel.alive_time > context.settings.failure_timeout:
                 channel.close()
+                context.messenger.close_silent_connections(channel.peer_id)
             elif is_dialled and channel.peer_id in inbound and channel.peer_id < context.peer_id:
                 self.retire(channel)
             elif now - channel.sent_time > KEEPALIVE_HEARTBEATS * context.heartbeat_interval:

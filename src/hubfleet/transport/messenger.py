@@ -366,6 +366,17 @@ class Messenger:
             channel.connection.reset()
             channel.close()
 
+    def close_silent_connections(self, peer_id: int) -> None:
+        """Call when peer_id has timed out. If the route to its site has failed, each idle connection would too."""
+        directory, min_time = self._directory, get_time() - self.request_timeout
+        if directory.is_in_site(peer_id) or not directory.is_dialable(peer_id):
+            return
+        for channel in list(self._pool.values()):
+            is_silent = channel.alive_time < min_time and not channel.is_busy and not channel.is_link
+            if is_silent and directory.get_site(channel.peer_id) == directory.get_site(peer_id):
+                channel.close()
+                self._unreachable.add(channel.peer_id)
+
     def is_dialling(self, peer_id: int) -> bool:
         """Return whether a dial to peer_id is in progress, and the one before it has not failed."""
         return peer_id in self._dials and peer_id not in self._failed_dials
@@ -445,6 +456,7 @@ class Messenger:
                 # Behind a slow download, the timeout says nothing about peer_id. A new connection does.
                 if request.has_bulk_response or len(payload) or not channel.pending_bulk_count:
                     self._unreachable.add(peer_id)
+                    self.close_silent_connections(peer_id)
                     raise
         if not (channel := self._find_pooled(peer_id)) and self._directory.is_dialable(peer_id):
             dial, _ = self._start_dial(peer_id)
@@ -587,7 +599,16 @@ class Messenger:
 
     async def _serve_forward(self, sender: int, forward: Forward, payload: Buffer) -> Reply:
         if (target := forward.target) != self._peer_id:
-            is_last_hop = forward.hops_left <= 0
+            directory, is_last_hop = self._directory, forward.hops_left <= 0
+            # The origin cannot dial target, so this peer's connection has probably failed with the same route.
+            is_shared = directory.is_in_site(forward.origin) and not directory.is_in_site(target)
+            detour = (
+                await self._pass_on(sender, forward, payload)
+                if is_shared and directory.is_dialable(target)
+                else None
+            )
+            if detour and isinstance(detour[0], ForwardReply):
+                return detour
             avoids_dial = (
                 forward.avoids_thin_dials
                 and self._needs_thin_dial(target)
@@ -595,7 +616,7 @@ class Messenger:
             )
             if is_last_hop or (not avoids_dial and await self._can_call_directly(target)):
                 return await self._call_hop(target, forward, payload)
-            return await self._pass_on(sender, forward, payload)
+            return detour or await self._pass_on(sender, forward, payload)
         origin = self._signer.verify_request(forward, payload)
         try:
             service = self._services[forward.type_name]
