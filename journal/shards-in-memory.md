@@ -14,6 +14,16 @@ It checked the reduced shard. The variants ran side by side, unpinned, on a VM w
 
 So the files were the smaller part, against my guess. The thread passed the GIL to the event loop at each short NumPy call. What remains is the decoding (a third), the sum, the checksum, and TLS.
 
+The final code against its parent, in three pairs side by side on 10 shared cores. In the last two rows a thread encodes updates throughout, as a hub does for its own.
+
+| seconds | before | after |
+| --- | --- | --- |
+| CPU time of the intake | 2.34, 2.43, 1.98 | 1.58, 1.64, 1.31 |
+| Its wall time | 2.62, 2.43, 2.15 | 1.95, 2.12, 1.63 |
+| Longest delay of a timer and four iterations | 0.12, 0.11, 0.15 | 0.11, 0.15, 0.14 |
+| Wall time beside the thread | 4.74, 5.51, 4.47 | 3.86, 3.75, 3.19 |
+| Longest delay beside the thread | 0.19, 0.10, 0.18 | 0.17, 0.06, 0.08 |
+
 **Design.** The event loop verifies one chunk per iteration, in under a millisecond, so control messages pass between any two. The shards no longer share a lock with the inputs that the hub relays.
 Each block keeps its digest, which a later read checks. The checksum of each chunk is verified as before.
 
