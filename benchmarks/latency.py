@@ -38,11 +38,14 @@ class Sample(NamedTuple):
 class Trainers:
     """Gives each host a training time for each base round."""
 
-    def __init__(self, simulation: LargeSimulation, is_normal: bool, straggler_share: float) -> None:
+    def __init__(
+        self, simulation: LargeSimulation, is_normal: bool, straggler_share: float, history_length: int
+    ) -> None:
         """Half of the stragglers hang for good, and the others are drawn in each round."""
         self.seconds: dict[tuple[Host, int], float] = {}
         self.straggling_keys: set[tuple[Host, int]] = set()
         self._simulation, self._is_normal, self._straggler_share = simulation, is_normal, straggler_share
+        self._history_length = history_length
         self._rng = rng = simulation.create_rng("trainers")
         self._means = {host: rng.uniform(*TRAINING_RANGE_SECONDS) for host in simulation.hosts}
         self.hung_hosts = rng.sample(simulation.hosts, round(straggler_share * len(simulation.hosts) / 2))
@@ -60,7 +63,7 @@ class Trainers:
         assert config.scaled_model_bytes and site.uplink_mbit
         copy_seconds = (site.peer_count == 1) * config.scaled_model_bytes / (site.uplink_mbit * 125_000)
         host.peer.schedule.durations.extend(
-            self._draw_seconds(host) + copy_seconds for _ in range(HISTORY_LENGTH)
+            self._draw_seconds(host) + copy_seconds for _ in range(self._history_length)
         )
         while True:
             seconds = self._draw_seconds(host)
@@ -92,6 +95,7 @@ def measure_latency(
     ] = False,
     stragglers: Annotated[float, typer.Option(help="The share of hung or five times slower trainers.")] = 0.0,
     slow_site: Annotated[bool, typer.Option(help="One site's uplink falls to 1 Mbit/s.")] = False,
+    history: Annotated[int, typer.Option(help="Durations that each trainer starts with.")] = HISTORY_LENGTH,
     request_factor: int = 4,
     seed: int = 1,
 ) -> None:
@@ -102,7 +106,7 @@ def measure_latency(
     config = replace(build_config(parameters), has_timed_training=timed)
     slow_index = min(range(len(config.sites)), key=lambda index: config.sites[index].uplink_mbit or 0)
     with LargeSimulation(config, seed, request_factor=request_factor) as simulation:
-        trainers, arrivals = Trainers(simulation, normal, stragglers), ArrivalMeter(simulation, {})
+        trainers, arrivals = Trainers(simulation, normal, stragglers, history), ArrivalMeter(simulation, {})
         simulation.start_all()
         simulation.wait_for_round(WARM_UP_ROUND_COUNT)
         if slow_site:
