@@ -22,7 +22,7 @@ SLOWDOWN_FACTOR = 5
 SLOW_UPLINK_MBIT = 1.0
 HUNG_SECONDS = 1e9
 DOWNLOAD_SECONDS = 60.0
-WARM_UP_ROUND_COUNT = 1
+WARM_UP_ROUND_COUNT = 2  # At a short period, round 1 leaves the long trainers too little time for round 2.
 
 
 class Sample(NamedTuple):
@@ -120,7 +120,7 @@ def measure_latency(
             return {key: item for key, item in items if WARM_UP_ROUND_COUNT <= item.base_round < last_round}
 
         simulation.run_for(DOWNLOAD_SECONDS)
-        if not list_submissions().keys() <= checker.included_rounds.keys():
+        while not list_submissions().keys() <= checker.included_rounds.keys():
             simulation.run_until(
                 lambda: list_submissions().keys() <= checker.included_rounds.keys(), 3600, "the late updates"
             )

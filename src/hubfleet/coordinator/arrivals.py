@@ -114,7 +114,9 @@ class ArrivalTracker:
         upload_time = (
             max(self._hand_in_time, timing.plan_time) + link_seconds - self._get_lead_seconds(link_seconds)
         )
-        self.tail_time = max(self._break_even_time, upload_time)
+        self.tail_time = max(
+            self._break_even_time, upload_time, timing.open_time + settings.tolerance_seconds
+        )
         if awaited & self._get_late_peers(admission):
             self.tail_time = max(self.tail_time, self._max_tail_time)
 

@@ -68,15 +68,19 @@ def test_round_waits_for_more_than_the_last_percent():
     assert LargeRound().accept_batch(range(5, 400), 8.0) == math.inf
 
 
-@pytest.mark.parametrize(("round_period", "round_seconds"), [(0.0, 8.0), (300.0, 308.0)])
+@pytest.mark.parametrize(("round_period", "round_seconds"), [(0.0, 14.0), (300.0, 314.0)])
 def test_last_percent_gets_as_long_as_its_delay_by_a_round_would_cost(round_period, round_seconds):
-    tail_time = LargeRound(round_period).accept_batch(range(4, 400), 8.0)
-    assert tail_time == pytest.approx(8.0 + round_seconds * 4 / 396)
+    tail_time = LargeRound(round_period).accept_batch(range(4, 400), 14.0)
+    assert tail_time == pytest.approx(14.0 + round_seconds * 4 / 396)
+
+
+def test_last_percent_gets_at_least_the_tolerance():
+    assert LargeRound(300.0).accept_batch(range(1, 400), 1.0) == Settings().tolerance_seconds
 
 
 def test_arrival_never_postpones_the_close():
     large_round = LargeRound(300.0)
-    tail_time = large_round.accept_batch(range(4, 400), 8.0)
+    tail_time = large_round.accept_batch(range(4, 400), 14.0)
     assert large_round.accept_batch([3], tail_time - 0.1) == tail_time
 
 
