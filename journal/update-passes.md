@@ -10,7 +10,7 @@ Milliseconds for 20M values on one thread of an AMD EPYC VM. In the L2 cache, a 
 | --- | --- | --- | --- | --- |
 | Copy, the benchmark's trainer, subtraction | 22 | 20 | 20 | Three passes over memory |
 | The norms, the steps and the id | 36 | 35 | 22 | BLAKE3 has 13 |
-| Rounding and its check | 36 | 33 | 17 | 11 calls per block |
+| Rounding and its check | 36 | 33 | 17 | 11 calls |
 | Entropy coding | 34 | 32 | 23 | Zstandard has 19 |
 | The checksum | 25 | 18 | 6 | |
 | Decoding and verifying | 29 | 25 | 15 | Zstandard has 11 |
@@ -37,6 +37,7 @@ With 2,000 tensors there is no gain above the noise: a piece has a fixed cost of
 | One window of a float32 table is the dither, and BLAKE3 draws its start instead of a generator per chunk | 36 to 33, and 5 for the generators |
 | A maximum shows that a chunk has no escape | Encoding 34 to 32, decoding 20 to 16 |
 | A chunk is hashed just before it is rounded, so the seed is the update's key and no longer its id | About 1 |
+| After the table above: the periods are added in one call, and 16-bit codes in float32. The loop over periods had made the verification no faster on separate machines | A projection of 8-bit codes: 3.8 unfolded, 2.6 with the loop, 2.5 now. Of 16-bit codes: 3.0, 4.6 and 3.4 |
 
 ## Page faults
 Here a fresh buffer of 80 MB usually costs nothing, but the hand-in's median was 51 and 92 ms in two of six runs, against 20 to 31 in the others and 20 to 23 with reused pages. On the VMs of the large runs it costs over 100 ms by the profile.
@@ -58,10 +59,21 @@ The first two rows were alternated. Their mean CPU time differed by only 3%, and
 | Through the trainer process | 62, 128, 61 | 46, 57, 46 | 3.9, 6.1, 6.9 | 5.4, 6.3, 3.7 |
 | `submit_update`, up to the acknowledgement | 227, 230, 240 | 172, 212, 211 | 47, 55, 51 | 51, 46, 47 |
 
+## On separate machines
+1,000 real peers at 4 per core, one run each on different VMs, with all changes of the release at that time, which released the buffer at the first term. Mean CPU seconds of a box:
+
+| | before | now |
+| --- | --- | --- |
+| Up to the hand-in | 0.20 | 0.09 |
+| From there to the acknowledgement, with the event loop and a relay's inputs | 0.45 | 0.39 |
+
+That is 27% less. A relay of several inputs still faults in its buffer, in 0.15 to 0.3 s. The largest peak RSS was 592 and 625 MB, the latter in a run with a restart of a third of the fleet.
+
 ## Tried and dropped
 | idea | result |
 | --- | --- |
 | The whole update's norms chunk by chunk, in the same loop | 2% to 8% of the encoding in an emulation, for a second path through the checks for NaN and ties |
+| Rounding a piece whole instead of in blocks | An update: 78, 79, 89 to 79, 75, 86. A batch: 87, 103, 102 to 113, 107, 116. Its other dithers also failed one seed of `test_mean_of_signed_zeros_and_extreme_values_commits`, with 1.4 times the bound in a tensor of few rounded values, as [is known](compact-error-above-half.md#above-error_bounds) |
 | 4-bit symbols for an update | 46 ms to encode against 24: 7% of the codes are escapes |
 | Other parameters of Zstandard | None was faster. A `target_length` turns the Huffman code off |
 | Smaller blocks, or no `np.stack`, in a relay's matrix product | 60 to 100 ms for 8 inputs, against 59 |

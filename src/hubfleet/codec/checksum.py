@@ -95,12 +95,13 @@ def _list_pieces(offset: int, data: Buffer | list[Piece]) -> list[Piece]:
     return data if isinstance(data, list) else [Piece(range(offset, offset + len(data)), data)]
 
 
-def _fold_codes(codes: Array, dtype: type[np.integer]) -> Array:
+def _fold_codes(codes: Array, dtype: type[np.number]) -> Array:
     """Return the sums, in dtype, of the codes that are whole periods apart and so have the same weight."""
-    total: Array = codes[:WEIGHT_PERIOD].astype(dtype, copy=len(codes) > WEIGHT_PERIOD)
-    for start in range(WEIGHT_PERIOD, len(codes), WEIGHT_PERIOD):
-        part = total[: len(codes) - start]
-        part += codes[start : start + WEIGHT_PERIOD]
+    if len(codes) <= WEIGHT_PERIOD:
+        return codes
+    remainder = len(codes) % WEIGHT_PERIOD
+    total: Array = np.add.reduce(codes[: len(codes) - remainder].reshape(-1, WEIGHT_PERIOD), dtype=dtype)
+    total[:remainder] += codes[len(codes) - remainder :]
     return total
 
 
@@ -223,8 +224,8 @@ class ChecksumCalculator:
             for float32_cells in (~self._are_float64, np.zeros(self.cell_count, bool)):
                 projections = np.zeros(self.cell_count)
                 for cell, values, step, indices in self._iterate_blocks(pieces, BLOCK_LENGTH):
-                    if step and len(values) > WEIGHT_PERIOD:
-                        values = _fold_codes(values, np.int16 if values.itemsize == 1 else np.int32)
+                    if step:
+                        values = _fold_codes(values, np.int16 if values.itemsize == 1 else np.float32)
                     if float32_cells[cell]:
                         projection = float(float32_weights[indices].dot(values)) * WEIGHT_SCALE
                     else:
