@@ -1,11 +1,13 @@
 """No pass over the parent model competes with the download of a delta, or with the next hand-in."""
 
 import asyncio
+import math
 from collections import Counter
 
 import numpy as np
 import pytest
 
+from hubfleet.dissemination.download import Download
 from hubfleet.ledger.roster import Precision, Settings
 from hubfleet.store import cache
 from hubfleet.store.files import StoreFiles, format_model_name
@@ -19,8 +21,8 @@ def treat_model_as_large(monkeypatch):
     monkeypatch.setattr("hubfleet.dissemination.idle_time.MIN_MODEL_BYTES_PER_SECOND", 1.0)
 
 
-def create_simulation(round_period=0.0):
-    settings = Settings(round_period=round_period, precision=Precision.COMPACT)
+def create_simulation(round_period=0.0, **options):
+    settings = Settings(round_period=round_period, precision=Precision.COMPACT, **options)
     sites = create_sites(3, 3, 2)
     return Simulation(create_config(sites, settings=settings, training_time=8.0, dense_value_count=20_000))
 
@@ -165,3 +167,41 @@ def test_restarted_peer_checks_each_file_once_and_publishes_no_outdated_round(mo
         assert set(Counter(names).values()) == {1}
         assert [number for writer, number in writes if writer is host] == [6]
         simulation.finish()
+
+
+@pytest.mark.parametrize("download_seconds", [10, 100])
+def test_training_waits_for_a_committed_round_for_a_limited_time(monkeypatch, download_seconds):
+    """A restarted peer trained on each round of its catch-up, which slowed that, and made its updates late."""
+    with create_simulation(collect_timeout=20.0) as simulation:
+        simulation.workload.fixed_training_times[simulation.hosts[1]] = 1e6
+        run_to_round(simulation, 3)
+        host, request_chunks = simulation.hosts[1], Download.request_chunks
+        disseminator = get_disseminator(host)
+        end_time = math.inf
+
+        def request_chunks_late(download, *arguments):
+            if download._context is not host.peer.components.context or simulation.now > end_time:
+                request_chunks(download, *arguments)
+
+        monkeypatch.setattr(Download, "request_chunks", request_chunks_late)
+        simulation.run_until(lambda: host.ledger.round == 4, 300, "the commit")
+        end_time = simulation.now + download_seconds
+        assert disseminator.held_round == 3
+
+        base_round = simulation.call_peer(host, lambda peer: peer.wait_for_training(-1))
+
+        assert (base_round > 3) == (download_seconds == 10)
+        assert simulation.now < end_time + 5
+
+
+def test_training_starts_at_once_after_a_restart_without_a_missed_round():
+    with create_simulation(300.0) as simulation:
+        host = simulation.hosts[1]
+        simulation.workload.fixed_training_times[host] = 1e6
+        run_to_round(simulation, 1)
+        host.kill()
+        host.start()
+        start_time = simulation.now
+
+        assert simulation.call_peer(host, lambda peer: peer.wait_for_training(0)) == 1
+        assert simulation.now < start_time + 10

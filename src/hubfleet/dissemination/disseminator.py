@@ -101,6 +101,8 @@ class ModelDisseminator:
         self.count_unfetched_commits: Callable[[], int] = int
         self._unheld_commit_count = 0
         """How often the ledger has advanced since this peer last held its latest round."""
+        self._outdated_time: float | None = None
+        """Since when a candidate delta or a commit has been ahead of held, without a break."""
         self._adverts = AdvertExchange(context, links, self._on_advert)
         self._remote_search = RemoteSourceSearch(context, links, self._adverts, lambda: self._download)
         self.server = ChunkServer(context, self._adverts, store)
@@ -130,10 +132,32 @@ class ModelDisseminator:
         """Whether this peer lacks the latest round, or downloads the next one. The rest of its site then does too."""
         return self._download is not None or self.held_round < self._context.ledger.round
 
+    @property
+    def expects_newer_round(self) -> bool:
+        """Whether a short download is about to supersede the held round. A lasting one counts only at first."""
+        context, delta = self._context, self._context.ledger.record.body.delta
+        plan, state = self._current_plan.plan, self._candidate
+        is_collecting = plan and (state is None or plan.id != state.candidate.plan_id)
+        if is_collecting and self.held_round >= context.ledger.round:
+            return False  # A failover has discarded any candidate delta.
+        missing_bytes = max(1, context.ledger.round - self.held_round) * (delta or EMPTY_DELTA).encoded_size
+        return (
+            self._outdated_time is not None
+            and get_time() < self._outdated_time + self.idle_estimator.max_delay_seconds
+            and missing_bytes < context.settings.failure_timeout * context.member.downlink_bytes_per_second
+        )
+
+    def _update_outdated_time(self) -> None:
+        if self._candidate is None and self.held_round >= self._context.ledger.round:
+            self._outdated_time = None
+        elif self._outdated_time is None:
+            self._outdated_time = get_time()
+
     def _on_ledger_changed(self) -> None:
         is_held = self.held_round >= self._context.ledger.round
         self._unheld_commit_count = 0 if is_held else self._unheld_commit_count + 1
         self._candidate = None
+        self._update_outdated_time()
 
     def _dial_sources(self) -> None:
         """Otherwise the delta waits for a handshake at each level of the importers' forest, and of the site."""
@@ -165,6 +189,7 @@ class ModelDisseminator:
             result = state.result if state and state.target.key == target.key else None
             self._candidate = _CandidateState(candidate, ballot, target, result=result)
             self.idle_estimator.note_candidate()
+            self._update_outdated_time()
             self._changed.notify()
 
     def set_proposal(self, record: EncodedRecord) -> None:
@@ -548,6 +573,7 @@ class ModelDisseminator:
         if self.held and self.held.round > self.server.held_round:
             self.server.set_held(self.held)
             self._paths.discard_rounds(self.held.round)
+        self._update_outdated_time()
         self.server.schedule_advert()
 
     def _on_advert(self) -> None:

@@ -618,13 +618,19 @@ class Peer:
 
     async def wait_for_training(self, after_round: int) -> int:
         """Return the base round to train on, above after_round, when the training should start."""
-        is_timed = False
+        disseminator, is_timed, min_round = self.components.disseminator, False, 0
         while True:
             # The ledger settles an update before that round is held. After an update that was one round late,
             # training on the held round would make every later update late too. A site that is later still
             # is limited by its uplink, which should not idle during the download.
             is_one_round_late = self._context.ledger.round == after_round + 2
-            base_round = await self.wait_for_round(after_round + (2 if is_one_round_late else 1))
+            base_round = await self.wait_for_round(
+                max(min_round, after_round + (2 if is_one_round_late else 1))
+            )
+            if disseminator.expects_newer_round:  # The update would be late, and slow that download.
+                await self._changed.wait(self._context.heartbeat_interval)
+                min_round = disseminator.held_round  # It is reported only after a write.
+                continue
             if (delay := self._get_training_delay(base_round)) <= 0:
                 self.schedule.record_start(base_round, get_time())
                 self.components.batch_barrier.is_training_timed = is_timed
