@@ -3,8 +3,8 @@
 A peer is training until it hands in an update or skips the round, and its update is then in transit until the
 coordinator accepts it. Once only stragglers are training, the plan has a flush time, at which the relays stop
 waiting for them. Their updates, and the uploads that the stated rates do not explain, continue into the next round.
-The last TAIL_SHARE of the updates get only as long as their delay by a round would cost, unless they have just been
-late. See journal/timed-training.md and journal/last-percent.md.
+The last TAIL_SHARE of the updates, and any stale ones, get only as long as their delay by a round would cost, unless
+their owners have just been late. See journal/timed-training.md and journal/last-percent.md.
 """
 
 import math
@@ -89,7 +89,10 @@ class ArrivalTracker:
             self.flush_time = max(now + grace_seconds, tolerance_time)
         self._hand_in_time = min(self._hand_in_time, now) if self.flush_time < math.inf else math.inf
         # Without an update to delay, the wait costs nothing, and an empty round would only age the awaited ones.
-        is_tail = bool(admission.contributors) and 0 < awaited.bit_count() <= TAIL_SHARE * live_count
+        is_tail = bool(admission.contributors and awaited) and TAIL_SHARE * live_count >= 1
+        # An update that has already missed its first round does not count towards TAIL_SHARE.
+        stale_peers = liveness.pending & ~liveness.current & ~liveness.training
+        is_tail &= (awaited & ~stale_peers).bit_count() <= TAIL_SHARE * live_count
         if is_tail and is_liveness_check_over and not admission.returned_updates:
             self._update_tail_time(admission, awaited, now)
         else:

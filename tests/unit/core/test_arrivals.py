@@ -99,3 +99,11 @@ def test_peer_whose_late_update_is_in_this_round_is_awaited_with_its_next_one():
     large_round.accept_batch([0], 0.0, base_round=2)
     assert large_round.accept_batch(range(2, 400), 8.0) == 16.0 + Settings().tolerance_seconds
     assert large_round.accept_batch([0], 12.0) <= 12.0
+
+
+def test_stale_updates_get_as_long_as_their_delay_by_a_round_would_cost():
+    large_round = LargeRound()
+    flags = Flag.CONTRIBUTING | Flag.PENDING
+    large_round.liveness.add(tuple(peer_id << FLAG_BIT_COUNT | flags for peer_id in range(100)), 0.0)
+    assert large_round.accept_batch(range(105, 400), 6.0) == math.inf
+    assert large_round.accept_batch(range(100, 105), 9.0) == pytest.approx(9.0 + 9.0 * 100 / 300)

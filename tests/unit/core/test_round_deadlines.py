@@ -122,7 +122,7 @@ def test_last_percent_gets_no_timeout_after_a_failover(missing_count, expected_s
     roster = create_roster(*[1] * 101, round_period=0.0, hub_count=3)
     ledger = Ledger.from_genesis(Genesis.create(b"fleet id", roster, bytes(64)))
     script = RoundScript(ledger, live_peers=roster.by_id)
-    script.flags = dict.fromkeys(roster.by_id, USUAL_FLAGS | Flag.PENDING)
+    script.flags = dict.fromkeys(roster.by_id, USUAL_FLAGS | Flag.PENDING | Flag.CURRENT)
     del script.flags[1]
     script.run_to_next_plan()
     script.run_for(2.0)
