@@ -1,5 +1,6 @@
 """Batches that are sent while their inputs arrive. finish() audits every model against the updates of its round."""
 
+import asyncio
 from contextlib import contextmanager
 
 import pytest
@@ -85,6 +86,26 @@ def test_first_chunk_leaves_the_site_before_the_last_update_has_left_its_owner(p
         assert len(list_stream_ids(frames, root, VectorKind.SHARD)) == 1
         assert len(list_stream_ids(frames, relay, VectorKind.BATCH)) == 1
         simulation.finish()
+
+
+def test_stall_of_an_input_does_not_restart_the_stream():
+    with start_fleet(Precision.EXACT) as (simulation, frames, tree):
+        run_to_first_shard(simulation, frames, tree[0])
+        store, end_time = tree[-1].peer.components.vector_store, simulation.now + 4.0
+        read_entries = store.read_entries
+
+        async def read_after_stall(*arguments):
+            await asyncio.sleep(end_time - simulation.now)
+            return await read_entries(*arguments)
+
+        store.read_entries = read_after_stall
+
+        assert len(run_to_round(simulation, 2).updates) == len(simulation.hosts)
+
+        hubs = [
+            frame.destination for frame in list_offers(frames, VectorKind.SHARD) if frame.source is tree[0]
+        ]
+        assert len(hubs) == len(set(hubs))
 
 
 @PRECISIONS

@@ -264,7 +264,10 @@ class Relay:
                 keys.update(entry.manifest.keys)
         self._offer_times = {entry: self._offer_times.get(entry, get_time()) for entry in arriving}
         for group, output in list(self._speculative_outputs.items()):
-            if not {*arriving, *self._list_waiting(group)}.issuperset(output.inputs):
+            waiting = self._list_waiting(group)
+            # While an input waits, so does the barrier, which decides about a stalled one.
+            is_usable = self._is_admissible if waiting else arriving.__contains__
+            if not all(entry in waiting or is_usable(entry) for entry in output.inputs):
                 self._cancel_speculation(group)
         for group in filter(self._is_idle, dict.fromkeys(map(self._get_group, arriving))):
             predict_inputs = self._predict_site_inputs if group[1] else self._predict_remote_inputs
