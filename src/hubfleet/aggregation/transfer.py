@@ -187,7 +187,7 @@ class Transfers:
         return self._context.ledger.round < self._slow_end_round
 
     @contextmanager
-    def _monitor_uplink(self) -> Iterator[None]:
+    def _monitor_uplink(self, vector: WeightedSum) -> Iterator[None]:
         """Enclose a transfer to another site. The uplink is slow from its deadline on, unless another has met its own.
 
         The verdict lasts for SLOW_ROUND_COUNT rounds after the transfer, or until a transfer meets its deadline.
@@ -196,7 +196,14 @@ class Transfers:
         timeout = max(context.settings.collect_timeout, SLOW_UPLINK_FACTOR * self.get_stated_seconds())
 
         def mark_slow() -> None:
-            if self._timely_time < start_time:
+            nonlocal timer
+            if (
+                seconds := vector.final_time + timeout - get_time()
+            ) > 0:  # The stream has waited for its inputs.
+                timer = asyncio.get_running_loop().call_later(
+                    min(max(seconds, context.heartbeat_interval), timeout), mark_slow
+                )
+            elif self._timely_time < start_time:
                 self._slow_end_round = math.inf
 
         timer = asyncio.get_running_loop().call_later(timeout, mark_slow)
@@ -363,7 +370,7 @@ class Transfers:
         # The shards of a batch share the workers, so that a frozen hub cannot fill the window.
         worker_count = LAN_WORKER_COUNT if context.is_in_site(target) else WAN_WORKER_COUNT
         worker_count = math.ceil(worker_count * len(chunks) / len(self.chunk_layout.chunks))
-        with nullcontext() if context.is_in_site(target) or not chunks else self._monitor_uplink():
+        with nullcontext() if context.is_in_site(target) or not chunks else self._monitor_uplink(vector):
             is_stored = any(await run_concurrently([run_worker() for _ in range(worker_count)]))
         if session.described_count is not None:
             await vector.wait_until_final()
