@@ -5,6 +5,7 @@ from contextlib import contextmanager
 
 import pytest
 
+from hubfleet.aggregation import vector_files
 from hubfleet.aggregation.transfer import Offer, WriteBlocks
 from hubfleet.aggregation.vector_store import VectorKind
 from hubfleet.ledger.roster import Precision, Settings
@@ -157,3 +158,80 @@ def test_failure_in_the_middle_of_a_stream_delays_no_other_update(role, fault, p
 
         included = {update.peer for update in simulation.history.views[2].updates}
         assert included >= {host.name for host in simulation.list_other_hosts([victim])}
+        if fault == "hung disk":
+            victim.lose_power()
+        simulation.finish()
+
+
+@PRECISIONS
+def test_stream_of_an_update_that_fails_its_signed_digest_never_becomes_final(precision, monkeypatch):
+    with start_fleet(precision) as (simulation, frames, tree):
+        root, relay, leaf = tree[0], tree[1], tree[-1]
+        check_update = vector_files._check_update
+
+        def fail_at_relay(manifest, block_digests):
+            is_affected = manifest.keys == {(leaf.id, 1)} and asyncio._get_running_loop() is relay.loop
+            check_update(manifest, block_digests[::-1] if is_affected else block_digests)
+
+        monkeypatch.setattr(vector_files, "_check_update", fail_at_relay)
+
+        assert len(run_to_round(simulation, 2).updates) == len(simulation.hosts)
+
+        for source, kind in ((relay, VectorKind.BATCH), (root, VectorKind.SHARD)):
+            offers = [frame.request for frame in list_offers(frames, kind) if frame.source is source]
+            first = next(item for item in offers if (leaf.id, 1) in item.manifest.keys)
+            writes = [frame.request for frame in list_writes(frames, source, kind)]
+            patches = [item.patch for item in writes if item.manifest_id == first.stream_id]
+            assert patches
+            assert not any(patch and patch.final_digest for patch in patches)
+            assert all(item.patch for item in offers if item.stream_id == first.stream_id)
+        simulation.finish()
+
+
+@pytest.mark.parametrize(
+    ("precision", "has_same_codes"),
+    [(Precision.EXACT, True), (Precision.COMPACT, True), (Precision.COMPACT, False)],
+)
+def test_next_root_resumes_a_stream_only_if_it_computes_the_same_chunks(
+    precision, has_same_codes, monkeypatch
+):
+    config = create_config(
+        (Site(3, 1.0 if precision == Precision.COMPACT else 8.0, 100.0), *[Site(2, 500.0, 500.0)] * 3),
+        settings=Settings(round_period=0.0, collect_timeout=180.0, precision=precision, hub_count=3),
+        training_time=10.0,
+        dense_value_count=2**14,
+        scaled_model_bytes=16e6,
+    )
+    with scale_flow_control(config.byte_scale), Simulation(config, 0) as simulation:
+        root, successor, _ = list_site_tree(simulation, "s0", base_round=1)
+        run_to_round(simulation, 1)
+        frames = record_frames(simulation)
+        if not has_same_codes:
+            codec = successor.peer.components.vector_store.codec
+            encode_chunks = codec.encode_chunks
+
+            def encode_with_other_seed(chunks, values, rounding, is_update=False):
+                rounding = rounding if is_update else rounding._replace(seed=b"other")
+                return encode_chunks(chunks, values, rounding, is_update)
+
+            monkeypatch.setattr(codec, "encode_chunks", encode_with_other_seed)
+
+        def count_bytes(source):
+            return sum(frame.payload_size for frame in list_writes(frames, source, VectorKind.SHARD))
+
+        outputs = root.peer.components.relay._outputs
+        simulation.run_until(
+            lambda: outputs and outputs[0].upload and outputs[0].upload.remaining_share <= 0.5,
+            120,
+            "half an upload",
+        )
+        batch_size = outputs[0].upload._vector.chunk_layout.encoded_size
+        root.lose_power()
+
+        wait_for_updates(simulation, 1, 200)
+
+        assert list_stream_ids(frames, successor, VectorKind.SHARD) == list_stream_ids(
+            frames, root, VectorKind.SHARD
+        )
+        assert (count_bytes(successor) < 0.7 * batch_size) == has_same_codes
+        simulation.finish()

@@ -25,6 +25,9 @@ from hubfleet.transport.progress import Progress
 
 logger = logging.getLogger(__name__)
 
+OFFER_INTERVAL_HEARTBEATS = 1.5
+"""The longest usual time between two offers of keep_vector, which waits one heartbeat after each response."""
+
 
 class GetReplicaState(Message, frozen=True):
     update_id: str
@@ -138,17 +141,20 @@ class ReplicaClient:
         def get_count(vector: WeightedSum, relay: int) -> int:
             return self._transfers.progress.replica_counts[vector.manifest.base_round][relay]
 
+        # Not Transfers.progress, which the offers of another vector can refresh just before each of these.
+        last_counts: dict[int, int] = {}
         for relay in itertools.cycle([item for item in relays if not routes.has_slow_port(item)]):
             await asyncio.sleep(self._context.heartbeat_interval)
             if is_early() and relay not in routes.get_absent_peers():
                 with suppress(OSError):
                     vector = await get_vector()
-                    last_count = get_count(vector, relay)
+                    last_count = last_counts.get(relay, get_count(vector, relay))
                     await self.copy_vector(vector, kind, [relay])
                     start_time = get_time()
                     await self.copy_vector(vector, kind, [relay])  # Only an offer.
                     is_prompt = get_time() - start_time < CONGESTED_LAN_SECONDS
-                    if is_prompt and get_count(vector, relay) not in (last_count, HUNG_COUNT) and is_early():
+                    last_counts[relay] = count = get_count(vector, relay)
+                    if is_prompt and count not in (last_count, HUNG_COUNT) and is_early():
                         return routes.clear_suspicion(relay)
         await asyncio.get_running_loop().create_future()
 

@@ -13,7 +13,7 @@ from dataclasses import replace
 from functools import partial
 from itertools import chain
 
-from hubfleet.aggregation.replica_client import ReplicaClient, ReplicaState
+from hubfleet.aggregation.replica_client import OFFER_INTERVAL_HEARTBEATS, ReplicaClient, ReplicaState
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.vector_store import Entry, VectorKind, VectorStore
 from hubfleet.aggregation.weighted_sum import WeightedSum
@@ -22,9 +22,6 @@ from hubfleet.runtime.tasks import Signal, get_time, run_until_first
 from hubfleet.updates.replica_locator import FAN_OUT_HEARTBEATS, ReplicaLocator
 
 logger = logging.getLogger(__name__)
-
-OFFER_INTERVAL_HEARTBEATS = 1.5
-"""An owner waits one heartbeat after the response to its previous offer."""
 
 
 class ReplicaRepair:

@@ -9,7 +9,7 @@ from functools import partial
 import msgspec
 
 from hubfleet.aggregation.authorship import sign_update
-from hubfleet.aggregation.replica_client import ReplicaClient
+from hubfleet.aggregation.replica_client import OFFER_INTERVAL_HEARTBEATS, ReplicaClient
 from hubfleet.aggregation.routes import STANDBY_COUNT, Routes
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.aggregation.vector_store import Entry, VectorKind, VectorStore
@@ -63,6 +63,10 @@ class UpdateReplicator:
         """
         if entry not in self._confirmed_times:
             return True
+        silent_seconds = get_time() - self.get_progress_time(entry)
+        is_silent = silent_seconds > OFFER_INTERVAL_HEARTBEATS * self._context.heartbeat_interval
+        if is_silent and self._context.is_in_site(self.replicas[entry]):
+            return True  # The next relay may notice the failure of the replica before this peer does.
         lan_seconds = 2 * self._transfers.estimate_lan_seconds()
         is_recent = get_time() - self._confirmed_times[entry] < self._context.heartbeat_interval + lan_seconds
         # A relay that the update has bypassed would hold back its batch, and with it the site's.
