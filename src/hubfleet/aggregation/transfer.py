@@ -195,6 +195,8 @@ class Transfers:
         context, start_time = self._context, get_time()
         timeout = max(context.settings.collect_timeout, SLOW_UPLINK_FACTOR * self.get_stated_seconds())
 
+        timer: asyncio.TimerHandle
+
         def mark_slow() -> None:
             nonlocal timer
             if (
