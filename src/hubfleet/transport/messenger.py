@@ -62,20 +62,26 @@ class _Service:
     handler: Callable[[int, Any, Buffer], Awaitable[Reply]]
     free_slot_count: int
     sheds_load: bool
-    draining_replies: list[tuple[int, float]] = field(default_factory=list)
-    """The receiver's id and the enqueue time of each reply that is still in a send queue."""
+    draining_replies: list[tuple[Channel, float]] = field(default_factory=list)
+    """The channel and the enqueue time of each reply that is still in a send queue."""
 
-    def is_busy(self, sender: int, is_in_site: Callable[[int], bool]) -> bool:
+    def is_busy(self, sender: int, is_in_site: Callable[[int], bool], request_timeout: float) -> bool:
         """Return whether no slot is free or, with sheds_load, CONGESTED_REPLY_COUNT slow replies are queued.
 
         A reply is slow after CONGESTION_SECONDS. Slow replies count only if they go to that many distinct peers or
         all to sender: otherwise the bottleneck is the downlink of their receivers. Those to other sites do not count
-        for a sender in this site, which may have no other source.
+        for a sender in this site, which may have no other source. Nor do those to a dead peer: one that waits for a
+        reply sends keepalives within request_timeout.
         """
         if self.free_slot_count == 0 or not (self.sheds_load and self.draining_replies):
             return self.free_slot_count == 0
-        oldest_time = get_time() - CONGESTION_SECONDS
-        receivers = [peer_id for peer_id, time in self.draining_replies if time < oldest_time]
+        now = get_time()
+        receivers = [
+            channel.peer_id
+            for channel, time in self.draining_replies
+            if time < now - CONGESTION_SECONDS
+            and max(channel.received_time, channel.progress_time) > now - request_timeout
+        ]
         if receivers and is_in_site(sender):
             receivers = list(filter(is_in_site, receivers))
         return max(len(set(receivers)), receivers.count(sender)) >= CONGESTED_REPLY_COUNT
@@ -261,7 +267,7 @@ class Messenger:
             if not channel.is_link and self._pool.get(channel.peer_id) is not channel:
                 self._pool_inbound_channel(channel, message)
             if service.is_busy(
-                channel.peer_id, self._directory.is_in_site
+                channel.peer_id, self._directory.is_in_site, self.request_timeout
             ) or not self.admission.admit_message(channel):
                 channel.send_frame(encode_header(Kind.REFUSAL, envelope.request_id, BUSY_REASON))
                 return
@@ -301,7 +307,7 @@ class Messenger:
             response, payload = await get_reply()
             channel.send_frame(encode_header(Kind.RESPONSE, request_id, response), payload)
             if len(payload):
-                service.draining_replies.append(reply := (channel.peer_id, get_time()))
+                service.draining_replies.append(reply := (channel, get_time()))
                 try:
                     async with asyncio.timeout(HARD_TIMEOUT_FACTOR * self.request_timeout):
                         await channel.connection.drain()

@@ -62,3 +62,24 @@ def test_slow_replies_make_only_a_load_shedding_service_busy(monkeypatch, sheds_
         return sent_kinds
 
     assert asyncio.run(send_requests()) == [Kind.RESPONSE] * CONGESTED_REPLY_COUNT + [expected_kind]
+
+
+def test_replies_to_dead_peers_do_not_make_a_service_busy(monkeypatch):
+    """A hub that had served three peers when they lost power refused its next shard to all others."""
+    monkeypatch.setattr(messenger_module, "CONGESTION_SECONDS", -1.0)
+
+    async def serve_read(sender, request, payload):
+        return True, b"data"
+
+    async def send_requests():
+        messenger = Messenger(0, None, TaskOwner(), PermissiveDirectory("peer:1"), 5.0, SimulatedKeyring(0))
+        sent_kinds = []
+        messenger.serve(Read, serve_read, sheds_load=True)
+        for sender in range(1, CONGESTED_REPLY_COUNT + 2):
+            connection = BlockedConnection(sender, sent_kinds)
+            messenger.on_frame(connection, encode_header(Kind.REQUEST, 1, Read()), b"")
+            await asyncio.sleep(0)
+            messenger.get_channel(connection).received_time -= messenger.request_timeout + 1
+        return sent_kinds
+
+    assert asyncio.run(send_requests()) == [Kind.RESPONSE] * (CONGESTED_REPLY_COUNT + 1)
