@@ -31,6 +31,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A start waited for the dirty data of other programs](start-waited-for-other-programs.md)
 - [A stop signal killed a starting peer](stop-signal-during-start-up.md)
 - [A voted round blocked the rollback of a model that exceeded some boxes' memory](voted-round-blocked-a-rollback.md)
+- [Choosing hubs by their speed: not built](hubs-by-speed.md)
 - [Commit protocol](commit-protocol.md)
 - [Connected peers reported `isolated` while their disks wrote promises](isolated-while-promising.md)
 - [Coordinators stepped down in turn behind a slow former hub](stall-behind-a-former-hub.md)

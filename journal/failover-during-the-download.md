@@ -24,6 +24,9 @@ The round's delay in seconds, simulated, for seeds 1 to 3. The two trees differ 
 
 The next round is up to 1.9 s longer or 3.0 s shorter, since it starts before the last sites have the delta.
 
+**One next round took 21 to 23 s,** with and without that step: for 10 s nobody received one live hub's shard, and it was replaced as slow. A server declines requests while three replies are slow,
+and replies to dead peers stayed queued for a minute. They no longer count (`test_replies_to_dead_peers_do_not_make_a_service_busy`). That this caused the round is an inference, since later commits shifted that seed.
+
 **What failed.** Closing the silent links to lost peers at once, and dialling only live ones, gave delays of 5.0, 2.9 and 2.2 s, against 3.8, 3.2 and 2.2 s without it (seed 0).
 
 **What remains.** The detection's 1.7 s, longer after false suspicions, and the resend. A box that is alone in its site sends its whole update again if its second copy was on a lost hub.

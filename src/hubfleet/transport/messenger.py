@@ -603,16 +603,18 @@ class Messenger:
             self._failure_times[hop] = get_time()
             return self._peer_id, b""
 
+    def _may_share_failure(self, origin: int, target: int) -> bool:
+        """Return whether this peer has a connection to target on the route on which origin has failed to dial it."""
+        directory = self._directory
+        is_same_route = directory.is_in_site(origin) and not directory.is_in_site(target)
+        channel = self._find_pooled(target) or self._find_fallback_link(target)
+        return is_same_route and directory.is_dialable(target) and channel is not None
+
     async def _serve_forward(self, sender: int, forward: Forward, payload: Buffer) -> Reply:
         if (target := forward.target) != self._peer_id:
-            directory, is_last_hop = self._directory, forward.hops_left <= 0
-            # The origin cannot dial target, so this peer's connection has probably failed with the same route.
-            is_shared = directory.is_in_site(forward.origin) and not directory.is_in_site(target)
-            detour = (
-                await self._pass_on(sender, forward, payload)
-                if is_shared and directory.is_dialable(target)
-                else None
-            )
+            is_last_hop = forward.hops_left <= 0
+            is_doubtful = self._may_share_failure(forward.origin, target)
+            detour = await self._pass_on(sender, forward, payload) if is_doubtful else None
             if detour and isinstance(detour[0], ForwardReply):
                 return detour
             avoids_dial = (
