@@ -168,6 +168,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Slow links, and link rates that are missing or wrong](slow-links.md)
 - [The control traffic of a thin site uses one link](thin-sites.md)
 - [The dials of a large site congest its slow link (fixed for 13 peers at 128 kbit/s)](dial-storm-of-a-large-site.md)
+- [The uplink's rate is measured by a meter](uplink-meter.md)
 - [Transport: mutual TLS on a non-blocking socket](transport.md)
 - [Uploads that never finished](very-slow-uploads.md)
 - [Votes that pass through a slow site delay a commit](votes-through-a-slow-site.md)
@@ -525,6 +526,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A fifth fewer bytes at the same error](subtractive-dither.md)
 - [A hub verifies rounded shards in memory, on its event loop](shards-in-memory.md)
 - [A model of many tensors exceeded the documented memory](many-tensors-exceeded-the-memory.md)
+- [A slow majority committed rounds faster than they left it](slow-majority.md)
 - [No ping found a starved hub or relay](starved-peers.md)
 - [Release 0.5.0 on separate machines](streaming-on-4000-peers.md)
 - [Storing a round as a delta beside a checkpoint](checkpoints.md)

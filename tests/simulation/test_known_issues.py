@@ -82,7 +82,6 @@ def test_payloads_that_60_sites_send_to_one_hub_fit_in_its_working_memory(monkey
     assert peak_bytes <= WORKING_BYTES
 
 
-@mark_known_issue("nothing limits the dials and imports of other sites on a slow site's link", strict=False)
 @pytest.mark.usefixtures("charge_handshakes")
 def test_fast_sites_catch_up_after_an_outage_of_a_majority_site_on_a_slow_link(monkeypatch):
     monkeypatch.setattr(connection, "UNSHAPED_FRAME_BYTES", 0)

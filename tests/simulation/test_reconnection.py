@@ -38,22 +38,7 @@ def charge_handshakes(monkeypatch):
 
 @pytest.mark.usefixtures("charge_handshakes")
 @pytest.mark.parametrize("has_rates_in_roster", [True, False])
-@pytest.mark.parametrize(
-    "site_size",
-    [
-        13,
-        20,
-        32,
-        pytest.param(
-            64,
-            marks=pytest.mark.xfail(
-                raises=AssertionError,
-                strict=False,
-                reason="requests of a connected site have no shared dial limit",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("site_size", [13, 20, 32, 64])
 def test_site_on_a_slow_link_catches_up_after_an_outage(site_size, has_rates_in_roster):
     config = FleetConfig(
         (Site(site_size, 0.128, 0.128), *create_sites(*[site_size // 3 + 2] * 3)),

@@ -248,6 +248,21 @@ def test_slow_sites_are_classified():
     ]
 
 
+@pytest.mark.parametrize(
+    ("site_size", "uplink_mbit", "is_late"), [(3, 15, True), (3, 16, False), (2, 15, False)]
+)
+def test_majority_site_must_upload_the_model_in_time(site_size, uplink_mbit, is_late):
+    rates = [("large", uplink_mbit)] * site_size + [("a", 100), ("b", 100)]
+    rows = [
+        InventoryRow(f"p{index}", site, f"h:{index + 1}", uplink_mbit=rate, downlink_mbit=100)
+        for index, (site, rate) in enumerate(rates)
+    ]
+
+    warnings = iterate_warnings(build_roster(rows, Settings()), create_layout(20 * 10**6))
+
+    assert any("site large has a majority" in item for item in warnings) == is_late
+
+
 def test_roster_edit_leaves_a_member_with_8_bit_batches_unchanged():
     roster = build_roster(ROWS, Settings())
     members = tuple(msgspec.structs.replace(member, batch_bits=8) for member in roster.members)

@@ -32,6 +32,7 @@ from hubfleet.overlay.hub_groups import list_upload_hubs, select_verifier
 from hubfleet.overlay.plan import CurrentPlan, Plan, split_chunks
 from hubfleet.runtime.tasks import Signal, get_time, run_until_first
 from hubfleet.transport.channel import Message
+from hubfleet.transport.link_meter import MeterReading
 from hubfleet.transport.progress import Progress
 
 logger = logging.getLogger(__name__)
@@ -75,8 +76,6 @@ class Upload:
         """Doubles with each move off an overdue former hub, since the cause may be this site's uplink."""
         self._failing_owners: set[int] = set()
         """Those whose latest request has failed."""
-        self._is_link_bound = False
-        """Whether the duration of the upload measures the uplink: no shard owner has failed or left it idle."""
         self._idle_seconds = 0.0
         """How long the current placement has left the uplink idle, waiting for the chunks of vector."""
         self._last_submission: tuple[Submit, int, float] | None = None
@@ -201,16 +200,16 @@ class Upload:
         """While the uplink carries this batch or those before it, its senders wait for it."""
         context, transfers, manifest = self._context, self._transfers, self._vector.manifest
         is_from_site = context.is_in_site(manifest.updates[0].peer)
+        meter = context.transfer_engine.uplink_meter
         while True:
-            sent_bytes, unconfirmed_count = transfers.sent_byte_count, len(self._unconfirmed)
+            sent_bytes, unconfirmed_count = meter.reading.byte_count, len(self._unconfirmed)
             await asyncio.sleep(context.heartbeat_interval)
-            is_queued = (
-                context.transfer_engine.wan_uplink.has_queue and transfers.sent_byte_count > sent_bytes
-            )
+            is_queued = context.transfer_engine.wan_uplink.has_queue and meter.reading.byte_count > sent_bytes
             # One request can outlast the senders' stall timeout, and only those of other sites have a faster path.
             receivers = context.messenger.list_receiving_peers(get_time() - context.heartbeat_interval)
-            is_sending = is_from_site and not all(map(context.is_in_site, receivers))
-            if is_queued or is_sending or len(self._unconfirmed) < unconfirmed_count:
+            if is_sending := not all(map(context.is_in_site, receivers)):
+                meter.note_progress()
+            if is_queued or (is_sending and is_from_site) or len(self._unconfirmed) < unconfirmed_count:
                 transfers.progress.note_progress(manifest.base_round)
 
     async def _renew_shards(self) -> NoReturn:
@@ -238,8 +237,7 @@ class Upload:
     async def _place_chunks(self) -> Plan:
         """Return the current plan once every chunk is confirmed by a shard owner that the plan does not exclude."""
         context, chunks = self._context, self._transfers.chunk_layout.chunks
-        start_time, self._unconfirmed = get_time(), set(chunks)
-        self._is_link_bound = not self._shard_owners
+        start_reading, self._unconfirmed = context.transfer_engine.uplink_meter.reading, set(chunks)
         while True:
             for task, _ in self._senders.values():
                 if task.done():
@@ -253,13 +251,17 @@ class Upload:
                     break
                 self._start_senders()
             await self._changed.wait(context.heartbeat_interval / 4)
-        remote_count = sum(not context.is_in_site(owner) for owner in self._shard_owners)
-        if self._is_link_bound and remote_count:
-            self._transfers.measured_wan_seconds = seconds = (
-                (get_time() - start_time - self._idle_seconds) * len(chunks) / remote_count
-            )
-            self._transfers.record_site_upload(self._vector.manifest.base_round, seconds)
+        self._record_rate(start_reading)
         return plan
+
+    def _record_rate(self, start: MeterReading) -> None:
+        """The round trips of a few chunks that are sent again would make the link look slow."""
+        context, transfers, size = self._context, self._transfers, self._transfers.get_size(self._vector)
+        end, owners = context.transfer_engine.uplink_meter.reading, self._shard_owners
+        remote_share = sum(not context.is_in_site(owner) for owner in owners) / len(owners)
+        if (byte_count := end.byte_count - start.byte_count) > size * remote_share / 2 > 0:
+            transfers.measured_wan_seconds = seconds = (end.seconds - start.seconds) * size / byte_count
+            transfers.record_site_upload(self._vector.manifest.base_round, seconds)
 
     def _move_chunks(self, plan: Plan, planned_hubs: list[int]) -> None:
         """Give the hubs all chunks of an excluded shard owner, and the unconfirmed ones of an overdue former hub."""
@@ -280,7 +282,7 @@ class Upload:
             if is_excluded or is_overdue:
                 self._shard_owners[index] = planned_hubs[index]
                 self._unconfirmed.add(index)
-                self._last_submission, self._is_link_bound = None, False
+                self._last_submission = None
         for owner, (task, _) in list(self._senders.items()):
             if not task.done() and not self._list_unconfirmed(owner):
                 task.cancel()
@@ -347,7 +349,7 @@ class Upload:
                 await self._transfers.push_chunks(self._vector, owner, chunks, update_chunks)
             except OSError as error:
                 logger.debug("peer %d does not take a shard: %s", owner, error)
-                self._last_submission, self._is_link_bound = None, False
+                self._last_submission = None
                 self._failing_owners.add(owner)
                 mismatch_count += str(error) == CHECKSUM_ERROR_REASON
                 # One mismatch may be this peer's fault, and so may a mismatch at every hub.

@@ -66,7 +66,20 @@ def iterate_warnings(roster: Roster, layout: Layout) -> Iterator[str]:
             f"with --round-period {settings.round_period:g} and --collect-timeout "
             f"{settings.collect_timeout:g}, commits can be over {COMMIT_INTERVAL_SECONDS:g} s apart (P5)"
         )
+    yield from _iterate_majority_warnings(roster, model_size)
     yield from _iterate_slow_site_warnings(roster, model_size, *sizes)
+
+
+def _iterate_majority_warnings(roster: Roster, model_size: int) -> Iterator[str]:
+    """A site that is a quorum commits during its outage, and is then the only source of the model."""
+    for link in list_site_links(roster) if len(roster.by_site) > 1 else ():
+        seconds = model_size / link.uplink_bytes_per_second
+        is_quorum = len(roster.by_site[link.site]) >= roster.quorum_size
+        if is_quorum and seconds + compute_catch_up_delay(roster.settings) > CATCH_UP_SECONDS:
+            yield (
+                f"site {link.site} has a majority of the peers and needs {seconds:.1f} s to upload the model, so "
+                f"after its outage the other sites may not catch up within {CATCH_UP_SECONDS:g} s (P4)"
+            )
 
 
 def _iterate_slow_site_warnings(

@@ -14,7 +14,7 @@ from hubfleet.ledger.round_report import SiteTraffic
 from hubfleet.overlay.plan import CandidateDelta, CandidateProgress, merge_progress
 from hubfleet.transport.channel import Message
 
-FLAG_BIT_COUNT = 12
+FLAG_BIT_COUNT = 13
 MAX_ENTRY_COUNT = 64  # A merged response with more has one bitmap for each combination of flags.
 
 
@@ -33,6 +33,9 @@ class Flag(enum.IntEnum):
     TRAINING = 512  # It trains on the latest round, in time for the close, while an older update is pending.
     UNENCODED = 1024  # See Record.unencoded_peer_count.
     INCOMPLETE = 2048  # See Record.incomplete_peer_count.
+    EXPORTING = (
+        4096  # Its and the coordinator's links are slow, and no faster neighbour has the latest round.
+    )
 
 
 class PeerGroup(msgspec.Struct, frozen=True, array_like=True):

@@ -19,6 +19,9 @@ class ModelProvider(Protocol):
     def held_round(self) -> int:
         """The latest committed round whose record and model are on this peer's disk, or -1."""
 
+    def is_exporting(self) -> bool:
+        """See Flag.EXPORTING."""
+
     def set_proposal(self, record: EncodedRecord) -> None:
         """Start to fetch, verify and store the model of a proposed record."""
 

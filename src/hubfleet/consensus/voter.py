@@ -200,6 +200,11 @@ class Voter:
             | Flag.ACCEPTING * self._may_accept(heartbeat)
             | Flag.PROMISED * has_promised
             | Flag.VOTED * (has_promised and self._has_voted(heartbeat))
+            | Flag.EXPORTING
+            * (
+                self._context.roster.has_slow_link(heartbeat.coordinator)
+                and self._disseminator.is_exporting()
+            )
             | Flag.FULL * self._is_disk_full()
             | Flag.QUARANTINED * (self._context.faults.is_quarantined() or self._lacks_vector_space())
         )

@@ -515,10 +515,17 @@ class Round:
             and not any(self._count_unexported_chunks(now).values())
         )
 
+    def _is_exporting(self, now: float) -> bool:
+        """A slow site that is a quorum would commit rounds faster than they leave it (promise P4)."""
+        return (
+            bool(self.liveness.exporting and self.liveness.exporting & self.liveness.get_live_peers(now))
+            and now < self._timing.export_end_time
+        )
+
     def _should_close(self, now: float) -> bool:
         timing, admission, arrivals, hubs = self._timing, self.admission, self._arrivals, self.assignment.hubs
         arrivals.advance(admission, self.assignment.is_liveness_check_over(now), now)
-        if self._is_candidate_finishing(now) and not self._has_all_inputs():
+        if self._is_exporting(now) or (self._is_candidate_finishing(now) and not self._has_all_inputs()):
             return False
         missing_count = arrivals.count_in_transit(admission, now)
         arrived_count = admission.contributors.bit_count()

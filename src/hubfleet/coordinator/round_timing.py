@@ -9,6 +9,7 @@ from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS, Settings
 
 COMMIT_RESERVE_SECONDS = 60.0
 """The least time that a round leaves after its close, under promise P5."""
+EXPORT_SECONDS = 60.0  # Promise P4.
 TRANSFER_MARGIN = 1.5
 DEGRADED_BYTES_PER_SECOND = 1.25e6
 """Every uplink may fall to this rate during a round, which no stated or earlier rate predicts."""
@@ -64,6 +65,12 @@ class RoundTiming:
         settings = self.settings
         reserve_seconds = min(COMMIT_RESERVE_SECONDS, 2 * settings.failure_timeout + settings.request_timeout)
         return self._interval_start_time + COMMIT_INTERVAL_SECONDS - reserve_seconds
+
+    @property
+    def export_end_time(self) -> float:
+        """Until when the round may stay open for its parent to leave a slow site."""
+        limit = min(self.empty_close_time - COMMIT_RESERVE_SECONDS, self.early_close_time)
+        return min(self.open_time + EXPORT_SECONDS, limit)
 
     @property
     def _min_close_seconds(self) -> float:

@@ -90,6 +90,20 @@ class AdvertExchange:
             if any(round_number <= key[0] <= (last_round or round_number) for key in keys)
         ]
 
+    def is_round_confined(self, round_number: int) -> bool:
+        """Return whether this site has a slow link, and neighbours without one, of which none has round_number."""
+        roster = self._context.roster
+        if not roster.has_slow_link(self._context.peer_id):
+            return False
+        offers = [
+            models for item, models in self._neighbours.items() if not roster.has_slow_link(item.peer_id)
+        ]
+        return bool(offers) and not any(
+            key[0] >= round_number and chunks == ALL_CHUNKS
+            for models in offers
+            for key, chunks in models.items()
+        )
+
     def list_site_downloads(self, is_committed: Callable[[int], object]) -> set[int]:
         """Return the committed rounds of which a neighbour in this site has a part of a model or delta."""
         return {

@@ -8,7 +8,7 @@ import asyncio
 import math
 from collections.abc import Callable
 from contextlib import suppress
-from typing import NamedTuple
+from typing import NamedTuple, NoReturn
 
 from hubfleet.codec.checksum import ChecksumCalculator
 from hubfleet.context import PeerContext
@@ -16,7 +16,7 @@ from hubfleet.dissemination.chunk_server import ChunkServer
 from hubfleet.dissemination.target import EMPTY_DELTA, Target
 from hubfleet.ledger.record import EncodedRecord, ModelManifest, RoundNumber
 from hubfleet.runtime.buffers import Buffer
-from hubfleet.runtime.tasks import get_time
+from hubfleet.runtime.tasks import get_time, run_until_first
 from hubfleet.store.deltas import MAX_CATCH_UP_ROUND_COUNT, DeltaStep
 from hubfleet.store.files import ModelKey
 from hubfleet.store.round_store import RoundStore
@@ -29,6 +29,8 @@ MAX_KEPT_STEP_COUNT = 2 * MAX_CATCH_UP_ROUND_COUNT
 
 class ListSteps(Message, frozen=True):
     """Answered with the consecutive DeltaSteps of these rounds that the receiver knows, from last_round down."""
+
+    has_bulk_response = True
 
     first_round: RoundNumber
     last_round: RoundNumber
@@ -169,12 +171,25 @@ class DeltaPaths:
             self._request_times[source] = get_time()
             self._first_request_time = min(self._first_request_time, get_time())
             asyncio.get_running_loop().call_later(interval + 0.002, self._on_steps)
-            self._task = context.tasks.spawn(self._fetch_steps(source, ListSteps(first_round, last_round)))
+            # A peer that skips records asks again after each gap, and a step has three manifests.
+            known_round = max((item for item in self._steps if item < last_round), default=-1)
+            request = ListSteps(max(first_round, known_round + 1), last_round)
+            self._task = context.tasks.spawn(self._fetch_steps(source, request))
 
     async def _fetch_steps(self, source: int, request: ListSteps) -> None:
+        messenger = self._context.messenger
+
+        async def raise_when_stalled() -> NoReturn:
+            """The disk of source may hang. A reply that still advances would only be sent again."""
+            while True:
+                start_time = get_time()
+                await asyncio.sleep(self._context.settings.failure_timeout)
+                if not messenger.has_frame_progress(source, start_time):
+                    raise TimeoutError
+
         with suppress(OSError):
-            async with asyncio.timeout(self._context.settings.failure_timeout):  # Its disk may hang.
-                steps, _ = await self._context.messenger.call(source, request, list[DeltaStep])
+            call = messenger.call(source, request, list[DeltaStep])
+            steps, _ = await run_until_first(call, raise_when_stalled())
             self._steps |= {
                 step.round: step for step in steps if is_valid_delta(self._calculator, step.delta)
             }
@@ -188,4 +203,6 @@ class DeltaPaths:
             if step is None and round_number not in files:
                 break
             steps.append(step or await self._store.read_step(files[round_number]))
+            if sum(item.delta.encoded_size for item in steps) > steps[0].model.size:
+                break  # The whole model is cheaper than any longer path.
         return steps, b""

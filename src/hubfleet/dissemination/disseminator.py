@@ -153,6 +153,9 @@ class ModelDisseminator:
         elif self._outdated_time is None:
             self._outdated_time = get_time()
 
+    def is_exporting(self) -> bool:
+        return self._adverts.is_round_confined(self._context.ledger.round)
+
     def _on_ledger_changed(self) -> None:
         is_held = self.held_round >= self._context.ledger.round
         self._unheld_commit_count = 0 if is_held else self._unheld_commit_count + 1

@@ -159,9 +159,7 @@ class Download:
         now = get_time()
         # A slow source is asked only for what no other has, since its uplink is what everyone waits for.
         sources = {
-            item: chunks & ~self._get_plentiful_chunks(sources, item)
-            if item in self._slow_sources
-            else chunks
+            item: chunks & ~self._get_plentiful_chunks(sources, item) if self._is_slow(item) else chunks
             for item, chunks in sources.items()
         }
         self._avoid_upload_targets(sources)
@@ -204,11 +202,22 @@ class Download:
             unexported = rare[source] & ~common & shards.get(source, 0)
             self._start_request(source, unexported or rare[source] or sources[source] & needed, pacer)
 
+    def _has_slow_link(self, source: int) -> bool:
+        """All other sites may read from it at once. With small requests, they pass most chunks on to each other."""
+        return self._context.roster.has_slow_link(source) and not self._context.is_in_site(source)
+
+    def _is_slow(self, source: int) -> bool:
+        return source in self._slow_sources or self._has_slow_link(source)
+
     def _get_request_limit(self, source: int) -> int:
         """A new pacer allows two requests. A source that may be congested must not take both.
 
         An upload to source holds one request back behind its blocks, so a full downlink needs one more.
         """
+        if self._has_slow_link(source):  # Its site's other peers share that link.
+            roster = self._context.roster
+            counts = (self._request_counts[item] for item in roster.by_site[roster.by_id[source].site])
+            return int(sum(counts) < MAX_REQUESTS_PER_SOURCE)
         is_unmeasured = self._is_committed and not self._duplicates.is_measured(source)
         if is_unmeasured or source in self._slow_sources:
             return 1
@@ -220,7 +229,7 @@ class Download:
         """Sources with a lower stated rate do not count, since an outage also makes a request time out."""
         plentiful, min_rate = 0, self.policy.get_rate(slow_source)
         for peer_id, chunks in sources.items():
-            if peer_id not in self._slow_sources and self.policy.get_rate(peer_id) >= min_rate:
+            if not self._is_slow(peer_id) and self.policy.get_rate(peer_id) >= min_rate:
                 plentiful |= chunks
         return plentiful
 
@@ -259,14 +268,19 @@ class Download:
 
     def _start_request(self, source: int, available: int, pacer: Pacer) -> None:
         offsets = self.buffer.manifest.chunk_offsets
-        if pacer.request_bytes < 2 * offsets[-1] // self.buffer.all_chunks.bit_count():
+        max_bytes = float(pacer.request_bytes)
+        if self._priority == Priority.ARCHIVE or self._has_slow_link(source):
+            # The source's own requests wait behind the reply.
+            max_bytes = min(max_bytes, TARGET_DELAY * self.policy.get_rate(source))
+        if (
+            self._has_slow_link(source)
+            or pacer.request_bytes < 2 * offsets[-1] // self.buffer.all_chunks.bit_count()
+        ):
             # With one chunk per request in a fixed order, peers that exchange chunks soon all request the same ones.
             self._first_chunk = self._context.rng.choice(list_bits(available))
         preferred = available >> self._first_chunk << self._first_chunk or available
         first = (preferred & -preferred).bit_length() - 1
-        count, max_bytes = 1, float(pacer.request_bytes)
-        if self._priority == Priority.ARCHIVE:  # The source's own requests wait behind the reply.
-            max_bytes = min(max_bytes, TARGET_DELAY * self.policy.get_rate(source))
+        count = 1
         # An empty chunk has no bytes, so a request can span it.
         for index in range(first + 1, available.bit_length()):
             if offsets[index + 1] == offsets[index]:

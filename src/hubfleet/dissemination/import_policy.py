@@ -231,12 +231,15 @@ class ImportPolicy:
         if now - self._supplied_time < self._dial_delay + self._import_delay:
             return None
         self._supplied_time, self.needs_spare_source = now, False
-        for member in rng.choices(self._roster.members, k=SOURCE_DRAW_COUNT):
-            is_new = member.id not in self._site_peers and member.id not in sources
-            if is_new and has_bit(self._live_peers, member.id) and is_fast(member.id):
-                return member.id
+        drawn = (member.id for member in rng.choices(self._roster.members, k=SOURCE_DRAW_COUNT))
+        new = [
+            item for item in drawn if item not in self._site_peers and item not in sources and is_fast(item)
+        ]
+        if (peer_id := next((item for item in new if has_bit(self._live_peers, item)), None)) is not None:
+            return peer_id
         self.lacks_fast_source |= fast_count == 0
-        return None
+        # After the outage of a slow majority, no fast peer is live, and they all import the same model.
+        return new[0] if new and suppliers and not fast_count else None
 
     def split_sources(
         self, sources: dict[int, int], missing: int, avoided: Collection[int], now: float

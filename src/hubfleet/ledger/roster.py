@@ -444,14 +444,21 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
         return len(rates) * rates[-1]
 
     @cached_property
-    def link_deficits(self) -> dict[int, float]:
-        """The bytes per second by which each peer's site is too slow for a hub.
-
-        A site is fast enough if it has its share of _required_hub_capacity, or at least 1 / HUB_RATE_MARGIN of
-        the rate of the slowest site that hub_count hubs need. An outbound-only site is never fast enough.
-        """
+    def _min_hub_bytes_per_second(self) -> float:
+        """A site's share of _required_hub_capacity, and at most 1 / HUB_RATE_MARGIN of the rate of the slowest site
+        that hub_count hubs need."""
         rates = self._site_rates[: self.hub_count]
-        threshold = min(self._required_hub_capacity / len(rates), rates[-1] / HUB_RATE_MARGIN)
+        return min(self._required_hub_capacity / len(rates), rates[-1] / HUB_RATE_MARGIN)
+
+    def has_slow_link(self, peer_id: int) -> bool:
+        """Return whether the stated rates of the site of peer_id are too low for a hub."""
+        member = self.by_id.get(peer_id)
+        return member is not None and member.hub_bytes_per_second < self._min_hub_bytes_per_second
+
+    @cached_property
+    def link_deficits(self) -> dict[int, float]:
+        """The bytes per second by which each peer's site is too slow for a hub. An outbound-only site always is."""
+        threshold = self._min_hub_bytes_per_second
         deficits = {member.id: max(0.0, threshold - member.hub_bytes_per_second) for member in self.members}
         return deficits | dict.fromkeys(filter(self.is_outbound_only, self.by_id), math.inf)
 

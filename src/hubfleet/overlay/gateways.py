@@ -26,7 +26,7 @@ def has_thin_link(roster: Roster, peer_id: int) -> bool:
     """Return whether the stated rates of the site of peer_id are too low for a hub and for GATEWAY_COUNT gateways."""
     member = roster.by_id.get(peer_id)
     is_slow = member is not None and member.hub_bytes_per_second < GATEWAY_COUNT * GATEWAY_BYTES_PER_SECOND
-    return is_slow and peer_id not in roster.well_connected
+    return is_slow and roster.has_slow_link(peer_id)
 
 
 def crosses_thin_link(roster: Roster, member: Member, peer_id: int) -> bool:

@@ -12,7 +12,7 @@ from contextlib import suppress
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.overlay.fallback_addresses import FallbackDialler
-from hubfleet.overlay.gateways import count_gateways, crosses_thin_link, select_gateways
+from hubfleet.overlay.gateways import count_gateways, crosses_thin_link, has_thin_link, select_gateways
 from hubfleet.overlay.partition import PartitionGossip, PartitionMembership
 from hubfleet.overlay.reachability import (
     SCAN_HEARTBEATS,
@@ -103,6 +103,9 @@ class Links:
     def _crosses_thin_link(self, peer_id: int) -> bool:
         return crosses_thin_link(self._context.roster, self._context.member, peer_id)
 
+    def _is_dialling_thin_link(self) -> bool:
+        return any(map(self._crosses_thin_link, self._dialling))
+
     def get_peer_ids(self) -> list[int]:
         return list(dict.fromkeys(channel.peer_id for channel in self.channels))
 
@@ -167,6 +170,15 @@ class Links:
         self._context.tasks.spawn(self._dial(peer_id))
 
     async def _dial_probed_member(self, peer_id: int) -> None:
+        """All the isolated sites find a thin site at the same time, and one link to it serves them all."""
+        if self._crosses_thin_link(peer_id) and not has_thin_link(
+            self._context.roster, self._context.peer_id
+        ):
+            await self._changed.wait_until(
+                lambda: not self._is_dialling_thin_link(), self._context.settings.request_timeout
+            )
+            if not self.throttle.is_feed_silent():
+                return
         if peer_id not in (self._context.peer_id, *self._dialling, *self.get_peer_ids()):
             self._request_time, self._dialling[peer_id] = get_time(), False
             await self._dial(peer_id)
@@ -231,7 +243,7 @@ class Links:
         """During a scan, a redraw searches outside the partition, and such dials share the site's probe rate."""
         if not self._context.is_dialable(peer_id):
             return False
-        if self._crosses_thin_link(peer_id) and any(map(self._crosses_thin_link, self._dialling)):
+        if self._crosses_thin_link(peer_id) and self._is_dialling_thin_link():
             return False
         if not self._scan.is_running or self._context.is_in_site(peer_id):
             return True

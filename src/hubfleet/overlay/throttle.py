@@ -82,7 +82,7 @@ class LinkThrottle:
     def note_commit(self, channel: Channel) -> None:
         """Call this for the first announcement of each commit."""
         self._commit_time = get_time()
-        if self.has_lagged or self._is_feed_silent():
+        if self.has_lagged or self.is_feed_silent():
             self.note_heartbeat(channel)
 
     def add_link(self, channel: Channel) -> None:
@@ -109,13 +109,13 @@ class LinkThrottle:
     def _has_thin_rate(self, channel: Channel) -> bool:
         return crosses_thin_link(self._context.roster, self._context.member, channel.peer_id)
 
-    def _is_feed_silent(self) -> bool:
+    def is_feed_silent(self) -> bool:
         return get_time() - self._feed_time > SILENT_FEED_HEARTBEATS * self._context.heartbeat_interval
 
     def _update_demand(self, channel: Channel, state: _LinkState) -> None:
         has_lagged = self.has_lagged
         if state.has_thin_rate or has_lagged or state.sent.has_lagged or state.received.has_lagged:
-            if self._is_feed_silent():
+            if self.is_feed_silent():
                 demand = Demand.PACED
             elif channel is self._feed:
                 demand = Demand.PACED if self.is_lagging() else Demand.IMMEDIATE

@@ -2,10 +2,12 @@
 
 import math
 from collections.abc import Callable
+from contextlib import nullcontext
 
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import get_time
 from hubfleet.transport.channel import Message, ResponseT
+from hubfleet.transport.link_meter import LinkMeter
 from hubfleet.transport.messenger import Messenger
 from hubfleet.transport.pacer import (
     CONGESTED_DELAY,
@@ -41,6 +43,8 @@ class TransferEngine:
             window_bytes = min(window_bytes, math.ceil(rate * CONGESTED_DELAY))
         self.lan_uplink, self.lan_downlink = Pacer(MAX_WINDOW_BYTES), Pacer(MAX_WINDOW_BYTES)
         self.wan_uplink, self.wan_downlink = Pacer(model_size=model_size), Pacer(window_bytes, model_size)
+        self.uplink_meter = LinkMeter(lambda: messenger.request_timeout / 2)
+        """Of the payloads to other sites."""
         self._messenger = messenger
         self._is_in_site = is_in_site
         self._overdue_times: dict[int, float] = {}
@@ -76,14 +80,17 @@ class TransferEngine:
     ) -> ResponseT:
         """See Pacer.reserve for order. Raises OSError."""
         async with pacer.reserve(len(payload), Priority.ROUND, order):
-            response, _ = await self._messenger.call(
-                target,
-                request,
-                response_type,
-                payload,
-                may_forward=may_forward,
-                extra_timeout=pacer.get_extra_timeout(),
-            )
+            with (
+                nullcontext() if self._is_in_site(target) else self.uplink_meter.measure_request(len(payload))
+            ):
+                response, _ = await self._messenger.call(
+                    target,
+                    request,
+                    response_type,
+                    payload,
+                    may_forward=may_forward,
+                    extra_timeout=pacer.get_extra_timeout(),
+                )
         return response
 
     async def fetch_payload(
