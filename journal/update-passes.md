@@ -73,7 +73,7 @@ That is 27% less. A relay of several inputs still faults in its buffer, in 0.15 
 | idea | result |
 | --- | --- |
 | The whole update's norms chunk by chunk, in the same loop | 2% to 8% of the encoding in an emulation, for a second path through the checks for NaN and ties |
-| Rounding a piece whole instead of in blocks | An update: 78, 79, 89 to 79, 75, 86. A batch: 87, 103, 102 to 113, 107, 116. Its other dithers also failed one seed of `test_mean_of_signed_zeros_and_extreme_values_commits`, with 1.4 times the bound in a tensor of few rounded values, as [is known](compact-error-above-half.md#above-error_bounds) |
+| Rounding a piece whole instead of in blocks | An update: 78, 79, 89 to 79, 75, 86. A batch: 87, 103, 102 to 113, 107, 116 |
 | 4-bit symbols for an update | 46 ms to encode against 24: 7% of the codes are escapes |
 | Other parameters of Zstandard | None was faster. A `target_length` turns the Huffman code off |
 | Smaller blocks, or no `np.stack`, in a relay's matrix product | 60 to 100 ms for 8 inputs, against 59 |

@@ -100,7 +100,7 @@ def plant_rounding(monkeypatch, get_dither):
         rng = np.random.default_rng(list(seed))
         codes[:] = np.floor(values / step.size + get_dither(rng, len(values)))
         squared_error = float(np.square(codes * values.dtype.type(step.size) - values).sum())
-        return quantization.RoundedValues(codes, squared_error, b"")
+        return quantization.RoundedValues(codes, squared_error, b"", 0.0)
 
     monkeypatch.setattr(quantization, "MIN_SUBTRACTIVE_VARIANCE_RATIO", np.inf)
     monkeypatch.setattr(quantization, "round_values", round_values)
@@ -123,7 +123,7 @@ def plant_error_factor(monkeypatch, factor):
 
     def understate_error(*arguments):
         rounded = round_values(*arguments)
-        return rounded._replace(squared_error=factor * rounded.squared_error)
+        return rounded._replace(squared_error=factor * rounded.squared_error, max_error=0.0)
 
     monkeypatch.setattr(quantization, "round_values", understate_error)
 

@@ -15,7 +15,7 @@ from hubfleet.aggregation.manifest import (
 )
 from hubfleet.codec.checksum import Checksum, ChecksumCalculator
 from hubfleet.codec.chunks import ChunkCodec, CorruptChunkError, Piece
-from hubfleet.codec.quantization import Rounding, RoundingError
+from hubfleet.codec.quantization import MIN_ERROR_VALUE_COUNT, Rounding, RoundingError
 from hubfleet.codec.recomputation import compute_verified_sum
 from hubfleet.ledger.record import Update, UpdateKey
 from hubfleet.model.files import encode_weights
@@ -70,7 +70,7 @@ class VectorCodec:
             encoded.append(chunk.data)
             if is_measured and len(chunk.data):
                 cells += self.calculator.measure_range(index * self.chunk_layout.chunk_size, chunk.pieces)
-                variances += chunk.variances
+                variances += np.maximum(chunk.variances, MIN_ERROR_VALUE_COUNT * chunk.max_errors**2)
         if is_measured:
             checksum = Checksum.from_cells(cells, variances=variances)
         return EncodedRun(encoded, checksum, value_digests)

@@ -56,6 +56,8 @@ class EncodedChunk(NamedTuple):
     """They have the values that data decodes to."""
     variances: Array
     """The sum of the squared rounding errors, for each of ChunkCodec.rounded_tensor_names."""
+    max_errors: Array
+    """The largest rounding error, for each of them."""
 
 
 class _ChunkPieces(NamedTuple):
@@ -146,7 +148,7 @@ class ChunkCodec:
         cleared = [piece for piece in copies if table[piece] == _RAW and clears_tied_copies]
         for piece in cleared:
             table[piece] = _ZERO
-        source, variances = memoryview(values), np.zeros(len(self.rounded_tensor_names))
+        source, (variances, max_errors) = memoryview(values), np.zeros((2, len(self.rounded_tensor_names)))
         offset, side_data = index * self.chunk_size, []
         codes, code_count = np.empty(len(values) // 4 if rounding else 0, np.int16), 0
         codes_by_start: dict[int, tuple[float, Array]] = {}
@@ -158,12 +160,15 @@ class ChunkCodec:
                 seed = rounding.seed + (offset + bounds[piece]).to_bytes(8, "little")
                 rounded = quantization.round_values(inputs, step, seed, codes[code_count:][: len(inputs)])
                 table[piece], variances[tensor_index] = _encode_step(step), rounded.squared_error
+                max_errors[tensor_index] = rounded.max_error
                 codes_by_start[bounds[piece]] = step.size, rounded.codes
                 side_data.append(rounded.side_data)
                 code_count += len(inputs)
         if (is_raw := table.count(_RAW) == len(table)) or not any(table):
             data = values if is_raw else b""
-            return EncodedChunk(data, [Piece(range(offset, offset + len(values)), data)], variances)
+            return EncodedChunk(
+                data, [Piece(range(offset, offset + len(values)), data)], variances, max_errors
+            )
 
         pieces, encoded_codes = [], b""
         if code_count:
@@ -181,7 +186,7 @@ class ChunkCodec:
             values
         ):  # A lossless raw chunk is values itself, including the sign of each zero.
             data = self.join_pieces(pieces) if code_count or cleared else values
-        return EncodedChunk(data, pieces, variances)
+        return EncodedChunk(data, pieces, variances, max_errors)
 
     def decode(self, index: int, data: Buffer) -> Buffer:
         """Return the values of a chunk. Raises CorruptChunkError. Only a raw value can be a NaN or an infinity."""

@@ -30,6 +30,9 @@ MAX_NORM_GROWTH = 1.25
 """Of a delta, through all roundings of a round. It is usually 1.1, and its expectation is at most 1.17."""
 MIN_AVERAGED_VALUE_COUNT = 1024
 """Fewer values get a finer step, so that the error of a single one cannot exceed MAX_NORM_GROWTH."""
+MIN_ERROR_VALUE_COUNT = 64
+"""A piece states at least the squared error of this many values with its largest error. The squared errors of several
+roundings add up only on average, which fails if few values have one. A smooth piece has more than that anyway."""
 MIN_STEP, MAX_STEP = 2.0**-50, 2.0**50
 """Between these, the square of a step is a normal float32."""
 MAX_CODE = 2**14
@@ -65,6 +68,7 @@ class RoundedValues(NamedTuple):
     """The rounded values, in steps."""
     squared_error: float
     side_data: bytes
+    max_error: float
 
 
 def compute_step(values: Array, step_ratio: float) -> float:
@@ -129,7 +133,8 @@ def round_values(values: Array, step: Step, seed: bytes, stored_codes: Array) ->
             block_codes *= table.signs[window]
     side_data = dither.encode_side_data(starts, values == 0) if step.is_subtractive else b""
     codes = dither.subtract_dither(stored_codes, side_data) if side_data else stored_codes
-    squared_error, max_residual = 0.0, (level_count + 1) / 2 * _MAX_RESIDUAL_STEPS * step.size
+    squared_error = max_error = 0.0
+    max_residual = (level_count + 1) / 2 * _MAX_RESIDUAL_STEPS * step.size
     for block, _ in reversed(windows):  # The last blocks are still in the cache.
         scale_codes(codes[block], step.size, scratch := buffer[: block.stop - block.start])
         scratch -= values[block]
@@ -138,4 +143,5 @@ def round_values(values: Array, step: Step, seed: bytes, stored_codes: Array) ->
             raise RoundingError(f"a rounding to the step {step.size:g} has the residual {residual:g}")
         # The expectation can be far from this sum if few values have an error, as in a sparse or a rounded input.
         squared_error += float(residuals.dot(residuals))
-    return RoundedValues(codes, squared_error, side_data)
+        max_error = max(max_error, residual)
+    return RoundedValues(codes, squared_error, side_data, max_error)

@@ -138,3 +138,19 @@ def test_wrong_value_in_a_sum_of_rounded_updates_is_found_if_it_exceeds_the_roun
     monkeypatch.setattr(codec.layout, "sum_weighted", sum_wrongly)
     with pytest.raises(WrongSumError):
         codec.add_terms(chunks, terms, checksum, False)
+
+
+@pytest.mark.parametrize("value_count", [1, 2, 5, 20])
+def test_stated_errors_bound_the_error_of_several_roundings_of_few_values(value_count):
+    rng, values = np.random.default_rng(value_count), np.zeros(5000, np.float32)
+    codec = VectorCodec(Layout(extract_header(encode_weights({"weight": values})), ()))
+    chunks = codec.chunk_layout.chunks
+    for _ in range(100):
+        values[:value_count] = rng.standard_normal(value_count)
+        rounded, variance = values.tobytes(), 0.0
+        for step_ratio in (UPDATE_STEP_RATIO, SITE_STEP_RATIO, CHANGE_STEP_RATIO):
+            run = codec.encode_chunks(chunks, rounded, Rounding(step_ratio, rng.bytes(8)))
+            rounded = codec.decode_chunks(chunks, run.chunks)
+            variance += np.frombuffer(run.checksum.variances).sum()
+        errors = np.frombuffer(rounded, np.float32) - values
+        assert errors.dot(errors) <= variance < values.dot(values) / 4
