@@ -533,6 +533,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Storing a round as a delta beside a checkpoint](checkpoints.md)
 - [The chunk format](chunk-format.md)
 - [The CPU time of a box from its model to its update](update-passes.md)
+- [The fixed cost of a round](fixed-cost-of-a-round.md)
 - [The roles of a large fleet](large-fleet-roles.md)
 - [The two fastest sites could not reach each other](two-sites-without-a-route.md)
 - [What a round costs each peer](per-peer-protocol-cost.md)
