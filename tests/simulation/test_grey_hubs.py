@@ -11,11 +11,16 @@ from simulator import Simulation, Site
 from tests.simulation.fleets import create_config, run_to_round
 from tests.simulation.test_fast_failover import create_simulation, find_role
 
+SERIAL_TIMEOUTS = pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="two requests across the cut time out in series"
+)
 
-def test_rounds_keep_their_period_while_the_two_fastest_sites_cannot_reach_each_other():
+
+@pytest.mark.parametrize("seed", [0, pytest.param(7, marks=SERIAL_TIMEOUTS)])
+def test_rounds_keep_their_period_while_the_two_fastest_sites_cannot_reach_each_other(seed):
     sites = (Site(3, 1000.0, 1000.0),) * 2 + (Site(2, 100.0, 100.0),) * 4
     settings = Settings(round_period=8.0, collect_timeout=8.0)
-    with Simulation(create_config(sites, settings=settings, training_time=1.0)) as simulation:
+    with Simulation(create_config(sites, settings=settings, training_time=1.0), seed) as simulation:
         run_to_round(simulation, 2)
         simulation.partition(simulation.hosts[:3], simulation.hosts[3:6])
 
