@@ -527,6 +527,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A fifth fewer bytes at the same error](subtractive-dither.md)
 - [A hub verifies rounded shards in memory, on its event loop](shards-in-memory.md)
 - [A model of many tensors exceeded the documented memory](many-tensors-exceeded-the-memory.md)
+- [A round closes without its last percent](last-percent.md)
 - [A slow majority committed rounds faster than they left it](slow-majority.md)
 - [No ping found a starved hub or relay](starved-peers.md)
 - [Release 0.5.0 on separate machines](streaming-on-4000-peers.md)
@@ -535,6 +536,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [The CPU time of a box from its model to its update](update-passes.md)
 - [The fixed cost of a round](fixed-cost-of-a-round.md)
 - [The roles of a large fleet](large-fleet-roles.md)
+- [The timing of the hand-ins](hand-in-timing.md)
 - [The two fastest sites could not reach each other](two-sites-without-a-route.md)
 - [What a round costs each peer](per-peer-protocol-cost.md)
 - [Encoded vectors, from the box to the hub](encoded-vectors.md)
