@@ -12,6 +12,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A dropped `model set` could commit its model under another round's updates](dropped-replacement-committed-under-other-updates.md)
 - [A fleet with a model header above 2 MiB could not roll back](rollback-with-a-large-header.md)
 - [A hub accepted whatever was sent](hub-admission.md)
+- [A late batch lengthened the reduction](reduction-with-former-hubs.md)
 - [A late failover closed the round before the resend](late-failover-closed-too-soon.md)
 - [A long round trip shrank the window of a download](long-round-trip-shrank-the-window.md)
 - [A model above the boxes' memory stopped the fleet for good](model-above-the-memory-stopped-the-fleet.md)

@@ -30,14 +30,14 @@ from hubfleet.model.layout import Coefficient
 from hubfleet.overlay.plan import CurrentPlan
 from hubfleet.runtime.buffers import Buffer, compute_digest, compute_message_digest
 from hubfleet.runtime.milestones import Milestone, log_milestone
-from hubfleet.runtime.tasks import run_concurrently
+from hubfleet.runtime.tasks import ResultT, run_concurrently
 from hubfleet.transport.channel import Message, RefusedError
 from hubfleet.transport.messenger import Reply
 from hubfleet.transport.pacer import MAX_REQUEST_BYTES, Priority
 
-WORKER_COUNT = 3
-"""Hides the round trips for partial sums. Arithmetic gains nothing from threads (journal/encoded-vectors.md)."""
-MAX_CONCURRENT_GROUP_COUNT = 16  # Bounds the partial sums in memory.
+MAX_PARTIAL_SUM_COUNT = 48
+"""In memory at a time. Fetching many at once hides their round trips (journal/reduction-with-former-hubs.md)."""
+MAX_CONCURRENT_GROUP_COUNT = 16
 
 Terms: TypeAlias = Annotated[tuple[tuple[tuple[float, float], bytes], ...], msgspec.Meta(min_length=1)]
 """For each batch, its coefficients for the parameters and for the statistics, and its id."""
@@ -125,6 +125,8 @@ class ShardReducer:
     ) -> None:
         """publish_shard receives the round, the first chunk's index and the encoded chunks of each shard."""
         self._job: tuple[ReduceShard, asyncio.Task[Shard | Exception]] | None = None
+        self._arithmetic_lock = asyncio.Lock()
+        """Concurrent threads would only pass the GIL to each other (journal/encoded-vectors.md)."""
         self._context = context
         self._current_plan = current_plan
         self._vector_store = vector_store
@@ -169,7 +171,7 @@ class ShardReducer:
     async def _reduce_shard(self, request: ReduceShard, shard: range) -> Shard | Exception:
         """Return the error of a result that fails its verification."""
         log_milestone(Milestone.REDUCE_STARTED, request.round)
-        store, codec, groups = self._vector_store, self._vector_store.codec, request.groups
+        codec, groups = self._vector_store.codec, request.groups
         seed = compute_message_digest((request.round, request.checksum))
         rounding = Rounding(request.step_ratio, seed) if request.step_ratio else None
         missing, runs = list(shard), {}
@@ -204,9 +206,7 @@ class ShardReducer:
                 return 1.0, sums[0]
             weight, shares = _normalize_weights(weights[selected])
             terms = zip(shares, sums, strict=True)
-            return weight, await store.run_on_disk(
-                partial(codec.add_terms, chunks, terms, None, is_single=False)
-            )
+            return weight, await self._compute(partial(codec.add_terms, chunks, terms, None, is_single=False))
 
         async def reduce_chunks() -> None:
             while missing:
@@ -216,10 +216,13 @@ class ShardReducer:
                     await sum_groups(slice(index, index + MAX_CONCURRENT_GROUP_COUNT), chunks)
                     for index in range(0, len(groups), MAX_CONCURRENT_GROUP_COUNT)
                 ]
-                await store.run_on_disk(partial(encode_total, chunks, subtotals, last_chunks))
+                await self._compute(partial(encode_total, chunks, subtotals, last_chunks))
 
         owners = {owner for shard_map, _ in groups for owner, _ in list_placed_chunks(shard_map, shard)}
-        worker_count = 1 if owners == {self._context.peer_id} else WORKER_COUNT
+        group_count = min(len(groups), MAX_CONCURRENT_GROUP_COUNT)
+        worker_count = (
+            1 if owners == {self._context.peer_id} else MAX_PARTIAL_SUM_COUNT // max(3, group_count)
+        )
         try:
             await run_concurrently(reduce_chunks() for _ in range(worker_count))
         except LastChangeLostError:
@@ -246,7 +249,8 @@ class ShardReducer:
         for shard_owner, held in list_placed_chunks(shard_map, chunks):
             try:
                 if shard_owner == self._context.peer_id:
-                    parts.append(await self._sum_entries(terms, held, lambda _, total: total))
+                    async with self._arithmetic_lock:
+                        parts.append(await self._sum_entries(terms, held, lambda _, total: total))
                 else:
                     parts.append(await self._fetch_sum(shard_owner, terms, held))
             except (OSError, ValueError, msgspec.DecodeError) as error:
@@ -268,9 +272,11 @@ class ShardReducer:
         coefficients = [1.0] if reply.is_summed else [pair for pair, _ in terms]
         values = (codec.decode_chunks(chunks, vector) for vector in reply.vectors)
         decoded: Iterator[tuple[Coefficient, Buffer]] = zip(coefficients, values, strict=True)
-        return await self._vector_store.run_on_disk(
-            partial(codec.add_terms, chunks, decoded, None, reply.is_summed)
-        )
+        return await self._compute(partial(codec.add_terms, chunks, decoded, None, reply.is_summed))
+
+    async def _compute(self, function: Callable[[], ResultT]) -> ResultT:
+        async with self._arithmetic_lock:
+            return await self._vector_store.run_on_disk(function)
 
     def _find_entries(self, terms: Terms, chunks: range) -> list[Entry]:
         entries = [
