@@ -528,6 +528,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A fifth fewer bytes at the same error](subtractive-dither.md)
 - [A hub verifies rounded shards in memory, on its event loop](shards-in-memory.md)
 - [A model of many tensors exceeded the documented memory](many-tensors-exceeded-the-memory.md)
+- [A replica kept copying an update after its owner had returned](further-copy-after-a-pause.md)
 - [A round closes without its last percent](last-percent.md)
 - [A slow majority committed rounds faster than they left it](slow-majority.md)
 - [No ping found a starved hub or relay](starved-peers.md)
@@ -539,6 +540,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [The roles of a large fleet](large-fleet-roles.md)
 - [The timing of the hand-ins](hand-in-timing.md)
 - [The two fastest sites could not reach each other](two-sites-without-a-route.md)
+- [Three ways in which a failed root cost its site an upload or a round](second-uploads-after-a-failed-root.md)
 - [What a round costs each peer](per-peer-protocol-cost.md)
 - [Encoded vectors, from the box to the hub](encoded-vectors.md)
 - [Summing rounded batches as they arrive](running-sums.md)

@@ -194,17 +194,12 @@ class Transfers:
         """
         context, start_time = self._context, get_time()
         timeout = max(context.settings.collect_timeout, SLOW_UPLINK_FACTOR * self.get_stated_seconds())
-
         timer: asyncio.TimerHandle
 
         def mark_slow() -> None:
             nonlocal timer
-            if (
-                seconds := vector.final_time + timeout - get_time()
-            ) > 0:  # The stream has waited for its inputs.
-                timer = asyncio.get_running_loop().call_later(
-                    min(max(seconds, context.heartbeat_interval), timeout), mark_slow
-                )
+            if get_time() < vector.final_time + timeout:  # The stream has waited for its inputs.
+                timer = asyncio.get_running_loop().call_later(context.heartbeat_interval, mark_slow)
             elif self._timely_time < start_time:
                 self._slow_end_round = math.inf
 
