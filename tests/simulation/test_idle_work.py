@@ -7,6 +7,7 @@ from collections import Counter
 import numpy as np
 import pytest
 
+from hubfleet.archive.symbol_transfer import SymbolTransfer
 from hubfleet.dissemination.download import Download
 from hubfleet.ledger.roster import Precision, Settings
 from hubfleet.store import cache
@@ -205,3 +206,35 @@ def test_training_starts_at_once_after_a_restart_without_a_missed_round():
 
         assert simulation.call_peer(host, lambda peer: peer.wait_for_training(0)) == 1
         assert simulation.now < start_time + 10
+
+
+def test_surplus_symbols_are_rebuilt_in_the_idle_time_and_not_during_a_catch_up(monkeypatch):
+    encode_copy, rebuilds = SymbolTransfer.encode_copy, []
+
+    async def record_rebuild(transfer, commit, owner, *arguments):
+        host = simulation.hosts_by_name[asyncio.get_running_loop().name]
+        disseminator, round_store = get_disseminator(host), host.peer.components.store
+        is_older = commit.round < disseminator.held_round
+        if owner == host.id and is_older and round_store.is_derived(commit.round):
+            is_idle = host.loop.time() >= disseminator.idle_estimator.idle_time
+            rebuilds.append((host, is_idle and disseminator.held_round == host.ledger.round))
+        return await encode_copy(transfer, commit, owner, *arguments)
+
+    monkeypatch.setattr(SymbolTransfer, "encode_copy", record_rebuild)
+    settings = Settings(round_period=0.0, precision=Precision.COMPACT)
+    config = create_config(
+        create_sites(5, 4, 4), settings=settings, training_time=4.0, dense_value_count=20_000
+    )
+    with Simulation(config) as simulation:
+        run_to_round(simulation, 4)
+        restarted = simulation.hosts[-4:]
+        for host in restarted:
+            host.kill()
+        simulation.wait_for_round(7)
+        for host in restarted:
+            host.start()
+        simulation.wait_for_round(12, simulation.hosts)
+
+        assert {host in restarted for host, _ in rebuilds} == {True, False}
+        assert [host for host, is_idle in rebuilds if not is_idle] == []
+        simulation.finish()

@@ -27,6 +27,7 @@ from hubfleet.store.round_store import RoundStore
 logger = logging.getLogger(__name__)
 
 REMOVAL_TIMEOUT_FACTOR = 20  # In failure timeouts.
+MAX_DEFERRED_ROUND_COUNT = 4
 
 
 class SymbolKeeper:
@@ -50,6 +51,8 @@ class SymbolKeeper:
         """For each round whose latest attempt has failed, the times of the first failure and of the next attempt."""
         self._next_member_count, self._removal_deadline = 0, -math.inf
         self._removal_announced = Signal()
+        self._rebuild_held_round = -1
+        """The held round at the latest rebuild of an older one."""
         self._complete_segments: set[int] = set()
         """All their rounds have had the quota of _checked_member_count, at _checked_loss_count."""
         self._complete_round_count = 0
@@ -130,16 +133,57 @@ class SymbolKeeper:
         if self._disseminator.held_round == held_round:
             await self._disseminator.held_changed.wait(self._archive.get_repair_interval())
 
+    def _list_due_copies(self) -> list[int]:
+        """Return the rounds whose symbols this peer should now encode from its own files, the oldest first."""
+        store, held_round = self._store, self._disseminator.held_round
+        rounds = {*store.recent_rounds, *range(held_round + 1 - RECENT_ROUND_COUNT, held_round + 1)}
+        return [
+            number
+            for number in filter(self._is_due, sorted(rounds.union(self._surplus.safe_counts)))
+            if number <= held_round
+            and (
+                store.list_models(number)
+                or (store.has_record(number) and self._context.ledger.is_pruned(number))
+            )
+        ]
+
+    def _needs_rebuild(self, round_number: int) -> bool:
+        """Only _encode_new_rounds encodes such a round."""
+        store = self._store
+        return store.is_derived(round_number) and not any(
+            map(store.cache.find_entry, store.list_models(round_number))
+        )
+
+    def _is_idle(self) -> bool:
+        """Back-to-back rounds have the time for one rebuild each."""
+        disseminator, estimator = self._disseminator, self._disseminator.idle_estimator
+        is_unused = estimator.collection_seconds > 0 and self._rebuild_held_round < disseminator.held_round
+        return is_unused and get_time() >= estimator.idle_time and not disseminator.expects_newer_round
+
     async def _encode_new_rounds(self) -> None:
+        """A rebuild from the chain, as for the surplus after an outage, waits for the idle time. The copy stays."""
+        estimator, deadline = self._disseminator.idle_estimator, math.inf
         while True:
-            held_round = self._disseminator.held_round
-            rounds = {*self._store.recent_rounds, *range(held_round + 1 - RECENT_ROUND_COUNT, held_round + 1)}
-            rounds.update(self._surplus.safe_counts)
-            for number in filter(self._is_due, sorted(rounds)):
-                is_bare_record = self._store.has_record(number) and self._context.ledger.is_pruned(number)
-                if number <= held_round and (is_bare_record or self._store.list_models(number)):
+            held_round, deferred = self._disseminator.held_round, []
+            for number in self._list_due_copies():
+                if self._needs_rebuild(number):
+                    deferred.append(number)
+                else:
                     await self._store_symbols([number], may_fetch=False)
-            await self._wait_for_next_round(held_round)
+            if not deferred:
+                deadline = math.inf
+                await self._wait_for_next_round(held_round)
+                continue
+            deadline = min(deadline, (now := get_time()) + estimator.max_delay_seconds)
+            is_urgent = len(deferred) > MAX_DEFERRED_ROUND_COUNT or now < self._removal_deadline
+            if is_urgent or self._store.is_space_short() or now >= deadline or self._is_idle():
+                deadline, self._rebuild_held_round = math.inf, held_round
+                await self._store_symbols(deferred[:1], may_fetch=False)
+                if self._is_due(deferred[0]):  # Its first failure allows a retry at once.
+                    await self._disseminator.held_changed.wait(self._context.heartbeat_interval)
+            elif self._disseminator.held_round == held_round:
+                idle_time = estimator.idle_time if estimator.idle_time > now else math.inf
+                await self._disseminator.held_changed.wait(min(deadline, idle_time) - now)
 
     async def _prune_files(self) -> None:
         while True:
@@ -185,7 +229,7 @@ class SymbolKeeper:
 
     async def _refresh_segment(self, segment: int) -> None:
         rounds = range(segment, min(segment + SEGMENT_ROUND_COUNT, self._get_stop_round()))
-        due_rounds = list(filter(self._is_due, rounds))
+        due_rounds = [item for item in rounds if self._is_due(item) and not self._needs_rebuild(item)]
         self._context.rng.shuffle(due_rounds)
         await self._store_symbols(due_rounds, may_fetch=True)
         if len(rounds) == SEGMENT_ROUND_COUNT and not any(
