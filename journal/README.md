@@ -531,6 +531,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A replica kept copying an update after its owner had returned](further-copy-after-a-pause.md)
 - [A round closes without its last percent](last-percent.md)
 - [A slow majority committed rounds faster than they left it](slow-majority.md)
+- [Few sources left a link with a long round trip idle](few-sources-at-a-long-round-trip.md)
 - [No ping found a starved hub or relay](starved-peers.md)
 - [Release 0.5.0 on separate machines](streaming-on-4000-peers.md)
 - [Storing a round as a delta beside a checkpoint](checkpoints.md)

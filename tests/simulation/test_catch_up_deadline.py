@@ -190,12 +190,7 @@ def test_symbols_of_a_whole_site_do_not_delay_a_new_round():
         assert not any(refresh.done() for refresh in refreshes)
 
 
-FEW_SOURCES = pytest.mark.xfail(
-    raises=Violation, strict=True, reason="each source gets two requests at a time"
-)
-
-
-@pytest.mark.parametrize("other_site_count", [4, pytest.param(2, marks=FEW_SOURCES)])
+@pytest.mark.parametrize("other_site_count", [4, 2])
 def test_large_model_arrives_in_time_at_a_round_trip_of_600_ms(other_site_count):
     """The link carries the model in 16 s. Two requests in each round trip would need 115 s."""
     other_sites = [Site(2, 500.0, 500.0, round_trip_time=0.001)] * other_site_count

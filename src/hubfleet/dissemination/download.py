@@ -15,7 +15,7 @@ from hubfleet.ledger.bitmap import has_bit, list_bits
 from hubfleet.ledger.record import RoundNumber
 from hubfleet.runtime.tasks import Signal, get_time, run_concurrently
 from hubfleet.transport.channel import BusyError, Message
-from hubfleet.transport.pacer import TARGET_DELAY, Pacer, Priority
+from hubfleet.transport.pacer import MAX_REQUEST_BYTES, MAX_WINDOW_BYTES, TARGET_DELAY, Pacer, Priority
 
 MAX_REQUESTS_PER_SOURCE = 2
 MAX_PROBE_HEARTBEATS = 2
@@ -221,6 +221,8 @@ class Download:
         is_unmeasured = self._is_committed and not self._duplicates.is_measured(source)
         if is_unmeasured or source in self._slow_sources:
             return 1
+        if self._context.transfer_engine.get_downlink(source).is_latency_bound:
+            return MAX_WINDOW_BYTES // MAX_REQUEST_BYTES  # Few sources must fill the pacer's window.
         return MAX_REQUESTS_PER_SOURCE + (
             self._is_committed and self._context.messenger.is_sending_to(source)
         )
