@@ -52,6 +52,7 @@ from behind NAT that has missed its keepalives is now no route, which gives 5.3 
 scan has run for 16 heartbeats, and asks again. The first survey after a partition of 9 peers takes 25 s without NAT, 38 s with
 it, and 63 s with this wait. The wait ends about 45 s after the loss of the quorum.
 It stays for small fleets too. A scan takes 8 heartbeats at any size, so the only saving is the second scan, which is the margin against removing a running peer.
+The survey then slept for 13 s more, since the reports from before the wait named links to the other side. It now asks again first, and takes 46.5 s instead of 59.5 s (simulated).
 
 ## Rounds on real processes
 

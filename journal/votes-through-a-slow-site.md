@@ -2,4 +2,4 @@
 
 - **Found by** seed 3 of the row `slow-site-stated-rate-true`, from bb2bfd2 on: one gap of 17.01 s, with a limit of 17 s. Before that commit, the longest was 16.55 s.
 - **Cause.** In that round, the broadcast tree reached two fast sites through the site of 400 kbit/s, and one got the proposal only from the delayed broadcast, after 0.55 s.
-- **Open.** No promise is broken, and no fix was tried. The seed is marked as expected to fail, with the same limit.
+- **Fixed** by making [such a site](thin-sites.md) a leaf of the tree. The seed is required again, with the same limit.

@@ -205,11 +205,14 @@ async def _check_absent_peers(
     start_time: float,
 ) -> None:
     """Raise ConflictError if a member outside reports and abandoned is running, since the recovery would remove it."""
+    failure_timeout = components.context.settings.failure_timeout
+    # By expiry_time, the links and the promises of a peer that stopped before start_time have timed out.
+    expiry_time = start_time + 3 * failure_timeout
+    if get_time() > expiry_time and _describe_running_peers(components, reports, abandoned):
+        reports = reports | (await _collect_reports(components, reports, request))[0]
     if _describe_running_peers(components, reports, abandoned):
-        # By then, the links and the promises of a peer that stopped before start_time have timed out.
         # A survivor that answered late may have just forwarded an old heartbeat, which counts as quorum contact.
-        failure_timeout = components.context.settings.failure_timeout
-        await asyncio.sleep(max(2 * failure_timeout, start_time + 3 * failure_timeout - get_time()))
+        await asyncio.sleep(max(2 * failure_timeout, expiry_time - get_time()))
         reports = reports | (await _collect_reports(components, reports, request))[0]
         if evidence := _describe_running_peers(components, reports, abandoned):
             raise ConflictError(
