@@ -59,14 +59,14 @@ Every run had at least 99.25% of the other updates in their first round. The ben
 On 1,000 real peers on separate machines, at 100 s and with the other changes of this release, the p99 was 20.8 and 19.4 s with histories of 3 and 4. No slow site uploaded twice, and 0.25% were late.
 
 ## What failed
-The first four rows are from a simpler model, with a history of 5.
+The first four rows are from a simpler model, with histories of 5 to 20.
 
 | option | result |
 | --- | --- |
 | The middle of the range alone | Up to 0.4 s better for ±10%, and 0.4 to 0.9 s worse for a normal deviation. It would fit only the benchmark |
-| The longest duration, scaled down | 2 s worse |
-| Long trainers aim earlier by 3%, 6% or 10%, so that the late ends align | No gain |
+| The longest duration, scaled down | 0.8 to 2 s worse |
+| Long trainers aim earlier by 3%, 6% or 10%, so that the late ends align | From 0.4 s better to 0.3 s worse |
 | Slow sites do not lead at all | 0.3 s worse than half a lead |
-| Break-even within the tolerance | 0.2 to 0.5 s better at 300 s, but a few varying trainers in a steady fleet were late up to 20 times as often |
+| Break-even within the tolerance | 0.2 to 0.5 s better at 300 s, but a few varying trainers in a steady fleet were late 8 to 29 times as often |
 
 The history is still lost at a restart, so the first update after one is early by up to a period. Keeping it would need a stored format.

@@ -50,6 +50,9 @@ Every update is included, but without a period such a site trains in only two of
 The gain is within the noise. Round 6 took 9 to 11.5 s in all six runs, and in one run the 95% rule then closed it without 9 boxes of that site. I infer that the starved box was their relay.
 On 1,000 peers on separate machines, with the other changes of this release, 99.63% of the updates were in their first round.
 
+The main benchmark of 24 peers in `compact` has no measurable change. On the same loaded machine, its median round took 8.3, 9.5 and 9.0 s before, and 9.1, 10.0 and 8.5 s after.
+Simulated, three seeds took 6.9, 6.8 and 7.0 s before, and 7.0, 7.0 and 6.9 s after. Its rounds wait for the sites on 10 Mbit/s, whose upload takes 4.2 s or more, and no rule may leave those out.
+
 ## What failed, and what is open
 | option | result |
 | --- | --- |
