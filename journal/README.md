@@ -137,6 +137,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [The neighbours of an importer with a slow port lag](slow-importer.md)
 - [The peers of a slow site imported different rounds at once](site-imports-several-rounds.md)
 - [A site that returned just before a commit needed two downloads](return-before-a-commit.md)
+- [What a restart of 30% costs](restart-costs.md)
 
 ## Transport and slow links
 
@@ -539,6 +540,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [The CPU time of a box from its model to its update](update-passes.md)
 - [The fixed cost of a round](fixed-cost-of-a-round.md)
 - [The roles of a large fleet](large-fleet-roles.md)
+- [The tail of a delta's spread](delta-spread.md)
 - [The timing of the hand-ins](hand-in-timing.md)
 - [The two fastest sites could not reach each other](two-sites-without-a-route.md)
 - [Three ways in which a failed root cost its site an upload or a round](second-uploads-after-a-failed-root.md)
