@@ -536,6 +536,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [No ping found a starved hub or relay](starved-peers.md)
 - [Release 0.5.0 on separate machines](streaming-on-4000-peers.md)
 - [Storing a round as a delta beside a checkpoint](checkpoints.md)
+- [Streaming a batch by chunk](streaming-by-chunk.md)
 - [The chunk format](chunk-format.md)
 - [The CPU time of a box from its model to its update](update-passes.md)
 - [The fixed cost of a round](fixed-cost-of-a-round.md)
