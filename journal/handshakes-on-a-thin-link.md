@@ -10,7 +10,7 @@ dialled for each stalled connection, and each hop of a forwarded request dialled
 **Fix.** All of it applies only to a site with a [stated thin rate](thin-sites.md).
 
 - A small request that may be forwarded starts no dial across the link. It goes through the site's first gateway and one of its rendezvous peers, as for a site behind NAT, and then by the overlay. A pooled connection is still used, and payloads still dial.
-- The search asks an absent peer on that route whether it has quorum contact, and dials only if not.
+- The search asks an absent peer on that route whether it has quorum contact, and dials only if it cannot be reached, or is a gateway without contact.
 - A peer has one link dial across a thin link at a time, and starts one diagnosis per minute.
 
 | fleet, longest lag after the outage | with the throttle alone | now |
@@ -18,11 +18,15 @@ dialled for each stalled connection, and each hop of a forwarded request dialled
 | 9 peers on 128 kbit/s, compact, rounds of 2 s (seed 17) | Over 120 s | 12 s |
 | 13 peers, uplink of 128 kbit/s, power loss (seed 20) | 55 to 64 s | 10 s |
 
-**What failed.** The route alone left seed 17 above 120 s: the search made 150 dials in that time.
+**What failed.** The route alone left seed 17 above 120 s: the search made 150 dials in that time. With a timeout of 5 s on its question, and a dial to every isolated peer,
+the search still made bursts of 20 dials on a congested link: 13 peers lagged by 56 s, and by 15 s without them. Waiting 5 s longer for the site's importer gained nothing beyond that, and was not kept.
 
 **Not built.** A budget of dials per peer. At a tenth of the link, each of 13 peers could dial once in 50 s, and every new round with a replica in that site would wait for it.
 
 **Cost.** A forwarded request carries a certificate each way, about a quarter of a handshake. The simulator's certificates are smaller. A request waits for a timeout if a hop hangs.
-The search reaches a peer behind a thin link up to 5 s later.
+The search dials a peer behind a thin link only after its question has failed, which takes a few request timeouts.
+
+**Open.** A site without a stated rate has none of this. On 128 kbit/s with short rounds, all 8 such fleets of the sweep lagged by over 120 s.
+Its peers could use the route after a lag, but the other sites would have to learn that too, and its first heartbeats already queue for a minute.
 
 **Tests.** `tests/simulation/test_thin_links.py`, and the 64 peers of `test_site_on_a_slow_link_catches_up_after_an_outage`.

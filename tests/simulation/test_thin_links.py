@@ -2,13 +2,14 @@
 
 import contextlib
 from collections import Counter
+from dataclasses import replace
 
 import msgspec
 import pytest
 
 from hubfleet.ledger.roster import Precision, Settings
 from hubfleet.transport.channel import Envelope
-from simulator import FleetConfig, Simulation, Site, connection
+from simulator import FleetConfig, Simulation, Site, Violation, connection
 from simulator.large_fleet import scale_flow_control
 from simulator.network import NetworkInterface
 from tests.simulation.test_reconnection import HANDSHAKE_BYTES, charge_handshakes  # noqa: F401
@@ -144,3 +145,11 @@ def test_slow_majority_keeps_committing_while_its_neighbours_can_store_no_round(
         simulation.run_for(150)
 
         assert round_number + 2 <= simulation.history.latest_round <= round_number + 3
+
+
+@pytest.mark.xfail(raises=(AssertionError, Violation), reason="only a stated rate limits the handshakes")
+def test_site_with_an_unstated_thin_link_follows_short_rounds():
+    settings = Settings(2.0, 2.0, precision=Precision.COMPACT)
+    config = create_config(Site(4, 0.128, 0.128), (1, 3, 1), settings, 58_000)
+    with run_fleet(replace(config, has_rates_in_roster=False)) as (simulation, site, _):
+        assert measure_max_lag(simulation, site, 80) <= 60

@@ -225,14 +225,17 @@ class Links:
 
     async def _dial_absent_peer(self, peer_id: int) -> None:
         """The peers of a thin site miss liveness checks whenever it is congested, which links to them would prolong."""
-        context, has_contact = self._context, False
-        if context.messenger.find_thin_route(peer_id):
+        context, is_reached = self._context, False
+        if route := context.messenger.find_thin_route(peer_id):
             with suppress(OSError):
-                async with asyncio.timeout(context.settings.request_timeout):
-                    has_contact, _ = await context.messenger.call(
-                        peer_id, HasQuorumContact(), bool, may_forward=True
-                    )
-        if has_contact:
+                has_contact, _ = await context.messenger.call(
+                    peer_id, HasQuorumContact(), bool, may_forward=True
+                )
+                # If its gateway reaches it, a link to that gateway is enough.
+                is_reached = has_contact or (
+                    not has_thin_link(context.roster, context.peer_id) and peer_id not in route.far_hops
+                )
+        if is_reached:
             self._retry_times[peer_id] = get_time()
             del self._dialling[peer_id]
         else:
