@@ -529,6 +529,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A fifth fewer bytes at the same error](subtractive-dither.md)
 - [A hub verifies rounded shards in memory, on its event loop](shards-in-memory.md)
 - [A model of many tensors exceeded the documented memory](many-tensors-exceeded-the-memory.md)
+- [A momentum close to 1 overflowed the codes of a short piece](subtractive-code-overflow.md)
 - [A replica kept copying an update after its owner had returned](further-copy-after-a-pause.md)
 - [A round closes without its last percent](last-percent.md)
 - [A slow majority committed rounds faster than they left it](slow-majority.md)

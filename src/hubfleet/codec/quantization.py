@@ -71,10 +71,15 @@ class RoundedValues(NamedTuple):
     max_error: float
 
 
+def _compute_norm_ratio(values: Array, step_ratio: float) -> float:
+    """Return the step over the norm of values, before the lower limit that MAX_CODE sets."""
+    return step_ratio / math.sqrt(max(len(values), MIN_AVERAGED_VALUE_COUNT))
+
+
 def compute_step(values: Array, step_ratio: float) -> float:
     is_float64 = values.dtype == np.float64
     norm = (arithmetic.measure_float64_norm if is_float64 else arithmetic.measure_float32_norm)(values)
-    return norm * max(step_ratio / math.sqrt(max(len(values), MIN_AVERAGED_VALUE_COUNT)), 2 / MAX_CODE)
+    return norm * max(_compute_norm_ratio(values, step_ratio), 2 / MAX_CODE)
 
 
 def _estimate_variance_ratio(values: Array, step: float) -> float:
@@ -94,7 +99,7 @@ def choose_step(values: Array, step_ratio: float) -> Step | None:
         step_ratio not in _LOCAL_STEP_RATIOS
         and variance_ratio >= MIN_SUBTRACTIVE_VARIANCE_RATIO
         and subtractive_step >= MIN_STEP
-        and math.sqrt(len(values)) <= MAX_CODE * step_ratio * _SUBTRACTIVE_STEP_FACTOR
+        and _compute_norm_ratio(values, step_ratio) * _SUBTRACTIVE_STEP_FACTOR >= 1 / MAX_CODE
     ):
         return Step(_truncate_step(subtractive_step), is_subtractive=True)
     if variance_ratio > MAX_VARIANCE_RATIO:

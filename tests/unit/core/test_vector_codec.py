@@ -105,6 +105,18 @@ def test_roundings_of_one_batch_stay_within_half_of_its_norm_and_within_the_grow
         assert np.linalg.norm(rounded) < MAX_NORM_GROWTH * np.linalg.norm(values)
 
 
+@pytest.mark.parametrize("value_count", [1, 2, 5, 64, 1024, 65_536])
+def test_codes_of_a_dominant_value_do_not_overflow_at_any_step_ratio(value_count):
+    """A server momentum close to 1 gives a small step ratio."""
+    rng = np.random.default_rng(value_count)
+    for step_ratio in np.geomspace(1e-5, 1, 300):
+        values = rng.standard_normal(value_count).astype(np.float32)
+        values[0] *= 10
+        step, codes = choose_step(values, step_ratio), np.empty(value_count, np.int16)
+        rounded = round_values(values, step, rng.bytes(8), codes).codes * np.float32(step.size)
+        assert np.abs(rounded - values).max() < 0.1 * np.linalg.norm(values)
+
+
 @pytest.mark.parametrize("seed", range(40))
 def test_error_of_values_with_few_magnitudes_is_at_most_that_of_smooth_values(seed):
     rng = np.random.default_rng(seed)
