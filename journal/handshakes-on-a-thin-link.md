@@ -26,6 +26,12 @@ the search still made bursts of 20 dials on a congested link: 13 peers lagged by
 **Cost.** A forwarded request carries a certificate each way, about a quarter of a handshake. The simulator's certificates are smaller. A request waits for a timeout if a hop hangs.
 The search dials a peer behind a thin link only after its question has failed, which takes a few request timeouts.
 
+**The sweep.** Of 53 fresh fleets (seeds from 6000, 6100, 6200 and 6300), 48 lagged by under 30 s after their outage, four by 34 to 46 s, and one by over 60 s.
+That one has 13 peers on 128 kbit/s and a period of 0. Rounds then take 2 s without the site, and its records, adverts and remaining dials leave a fifth of the link to the model. It is a known issue.
+
+**Real processes,** one run each: 5 of 12 peers on 128 kbit/s, rounds of 3 s, an outage of 25 s. The site learned of each commit in the next 70 s within 14 s, against 34 s before.
+Neither run has a verdict, since the testbed's final read of every model through that link timed out.
+
 **Open.** A site without a stated rate has none of this. On 128 kbit/s with short rounds, all 8 such fleets of the sweep lagged by over 120 s.
 Its peers could use the route after a lag, but the other sites would have to learn that too, and its first heartbeats already queue for a minute.
 

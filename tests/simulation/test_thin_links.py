@@ -153,3 +153,14 @@ def test_site_with_an_unstated_thin_link_follows_short_rounds():
     config = create_config(Site(4, 0.128, 0.128), (1, 3, 1), settings, 58_000)
     with run_fleet(replace(config, has_rates_in_roster=False)) as (simulation, site, _):
         assert measure_max_lag(simulation, site, 80) <= 60
+
+
+@pytest.mark.xfail(
+    raises=(AssertionError, Violation), strict=False, reason="each peer of the site still dials for chunks"
+)
+def test_large_site_on_the_thinnest_link_returns_into_back_to_back_rounds():
+    config = create_config(Site(13, 0.128, 0.128), (5, 5, 4), Settings(0.0, 180.0), 83_300)
+    with run_fleet(config, 6201) as (simulation, site, others):
+        interrupt_link(simulation, site, others, 29.4)
+
+        assert measure_max_lag(simulation, site, 90) <= 60
