@@ -36,7 +36,7 @@ A faulty box moved the parameters by 1.09 times its share of the bound. Its norm
 **Fix.** In `compact`, updates are scaled to 0.8 times the bound. The growth is 1.1 for smooth data, and its expectation is at most 1.17 for any data. A piece of one value, at a chunk's boundary, could nearly double, so pieces below 1,024 values now get a finer step.
 The remaining margin is then several standard deviations, and no worst case: an unbiased rounding has none below 1 + the step ratio. The batch's measured errors would allow a smaller margin, but a relay must predict the clipping before it rounds.
 
-**Cost.** Honest updates between 0.8 and 1 times the bound are scaled too. An update that was rounded before a switch to `exact`, and is included after it, gets no margin.
+**Cost.** Honest updates between 0.8 and 1 times the bound are scaled too.
 
 ## Above `error_bounds`
 

@@ -43,8 +43,6 @@ class LimitModel:
             if not submission.is_absurd:
                 self._max_ordinary_value = max(self._max_ordinary_value, abs(submission.value))
         low, high, widening = self._bound_count_limit(view.round) if pairs else (0, 0, 1)
-        settings = self._fleet.membership.get_version(view.round).settings
-        max_norm = (settings.max_update_norm or math.inf) * (COMPACT_NORM_SHARE if settings.is_compact else 1)
         norm_error = DENSE_NORM_ERROR if self._fleet.config.dense_value_count else 0.0
         uncapped = sum(
             item.sample_count for item in view.updates if item.capped_sample_count == item.sample_count
@@ -60,6 +58,9 @@ class LimitModel:
             if not is_count_right:
                 yield f"has the wrong count in {update}: 100 medians are {low} to {high}, the others {uncapped}"
             effective_value = abs(submission.value) * update.clip_factor
+            max_norm = self._find_max_norm(
+                view.round, update, effective_value / (1 + NORM_ERROR + norm_error)
+            )
             if abs(submission.value) * (1 + norm_error) <= max_norm:
                 if not submission.is_absurd and update.clip_factor != 1:
                     yield f"clips the ordinary {update}"
@@ -72,6 +73,19 @@ class LimitModel:
             is_limited = 0 < effective_value <= self._get_max_value()
             if submission.is_absurd and not is_limited and not self._has_plausible_norm(update, submission):
                 yield f"includes the absurd {submission} with the value {effective_value}"
+
+    def _find_max_norm(self, round_number: int, update: IncludedUpdate, effective_value: float) -> float:
+        """An update from before a switch to exact has the margin of compact only if its batch was rounded."""
+        get_version = self._fleet.membership.get_version
+        settings = get_version(round_number).settings
+        max_norm = settings.max_update_norm or math.inf
+        has_margin = (
+            update.clip_factor != 1
+            and effective_value <= COMPACT_NORM_SHARE * max_norm
+            and self._fleet.config.dense_value_count
+            and any(get_version(item).settings.is_compact for item in range(update.base_round, round_number))
+        )
+        return max_norm * (COMPACT_NORM_SHARE if settings.is_compact or has_margin else 1)
 
     def _has_plausible_norm(self, update: IncludedUpdate, submission: Submission) -> bool:
         """The documented threshold follows the count of a peer that is one of two in the upper half of the counts."""

@@ -2,13 +2,15 @@
 
 from operator import methodcaller
 
+import msgspec
 import numpy as np
 import pytest
 
 from hubfleet.ledger.ranking import shuffle_peers
 from hubfleet.ledger.roster import Precision
 from hubfleet.model.files import decode_file
-from tests.simulation.test_unusual_deltas import run_fleet, submit_delta
+from tests.simulation.test_controls import commit_change
+from tests.simulation.test_unusual_deltas import list_faulty_peers, run_fleet, submit_delta
 
 VALUE_COUNT = 50_000
 WEIGHTS = {"weight": np.zeros(VALUE_COUNT, np.float32)}
@@ -98,3 +100,55 @@ def test_faulty_box_moves_the_parameters_by_at_most_its_share_of_the_bound(monke
     deltas[faulty_index] = norm * values / np.linalg.norm(values)
     with run_fleet(monkeypatch, WEIGHTS, Precision.COMPACT, max_update_norm=1.0) as simulation:
         assert 0.8 / 6 < np.linalg.norm(run_round(simulation, 0, deltas, [10] * 6)) <= 1 / 6
+
+
+@pytest.mark.parametrize("update_limits", [False, True])
+@pytest.mark.parametrize("is_rounded", [True, False], ids=["rounded", "exact"])
+@pytest.mark.parametrize("large_index", [0, 1, 2, 5])
+def test_update_after_a_switch_to_exact_has_the_margin_only_if_it_was_rounded(
+    monkeypatch, large_index, is_rounded, update_limits
+):
+    """Boxes 0 to 2 share a batch, and box 5 is alone in its site. The others submit before the switch."""
+    deltas = np.random.default_rng(0).standard_normal((6, VALUE_COUNT), np.float32)
+    deltas *= 0.5 / np.linalg.norm(deltas, axis=1, keepdims=True)
+    deltas[large_index] *= 1.998
+    options = {"max_update_norm": 1.0, "update_limits": update_limits}
+    with run_fleet(monkeypatch, WEIGHTS, Precision.COMPACT, **options) as simulation:
+        hosts = simulation.hosts
+        for host in hosts:
+            simulation.operator.watch_roster(host)
+        simulation.wait_for_round(base_round := commit_change(simulation, is_paused=True), hosts)
+        for host in hosts:
+            if is_rounded or host.id != large_index:
+                submit_delta(simulation, host, {"weight": deltas[host.id]}, base_round)
+        settings = msgspec.structs.replace(simulation.settings, precision=msgspec.UNSET)
+        simulation.wait_for_round(commit_change(simulation, settings=settings), hosts)
+        if not is_rounded:
+            submit_delta(simulation, hosts[large_index], {"weight": deltas[large_index]}, base_round)
+        round_number = commit_change(simulation, is_paused=False) + 1
+        simulation.wait_for_round(round_number, hosts)
+        updates = simulation.call_peer(hosts[0], methodcaller("get_round", round_number)).updates
+        assert not list_faulty_peers(simulation)
+
+    expected = {host.name: 0.8 / 0.999 if is_rounded and host.id == large_index else 1 for host in hosts}
+    assert {item.peer: item.clip_factor for item in updates} == pytest.approx(expected, 1e-4)
+
+
+def test_update_that_was_rounded_before_a_switch_to_exact_stays_within_max_update_norm(monkeypatch):
+    values = np.random.default_rng(0).standard_normal(50_000)
+    delta, zeros = (0.999 * values / np.linalg.norm(values)).astype(np.float32), np.zeros(50_000, np.float32)
+    options = {"precision": Precision.COMPACT, "site_sizes": (3, 1, 1), "max_update_norm": 1.0}
+    with run_fleet(monkeypatch, {"weight": zeros}, **options) as simulation:
+        host = simulation.hosts[-1]
+        for item in simulation.hosts:
+            simulation.operator.watch_roster(item)
+        simulation.wait_for_round(base_round := commit_change(simulation, is_paused=True), simulation.hosts)
+        submit_delta(simulation, host, {"weight": delta}, base_round)
+        settings = msgspec.structs.replace(simulation.settings, precision=msgspec.UNSET)
+        commit_change(simulation, settings=settings)
+        round_number = commit_change(simulation, is_paused=False) + 1
+        simulation.wait_for_round(round_number, simulation.hosts)
+        (_,) = simulation.call_peer(host, methodcaller("get_round", round_number)).updates
+        model = decode_file(simulation.call_peer(host, methodcaller("get_model", round_number)))
+
+    assert np.linalg.norm(model["weight"]) <= 1.0

@@ -9,18 +9,16 @@ from dataclasses import replace
 from operator import methodcaller
 
 import msgspec
-import numpy as np
 import pytest
 
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.archive.space import compute_round_bytes
-from hubfleet.ledger.roster import ALL_SITES, Precision, Settings
-from hubfleet.model.files import decode_file
+from hubfleet.ledger.roster import ALL_SITES, Settings
 from hubfleet.service.memory import WORKING_BYTES
 from simulator import Simulation, Site, connection, create_sites
 from simulator.large_fleet import scale_flow_control
 from simulator.workload import Workload
-from tests.simulation import test_unusual_deltas, test_upgrades
+from tests.simulation import test_upgrades
 from tests.simulation.fleets import create_config, run_to_round
 from tests.simulation.test_controls import commit_change
 from tests.simulation.test_reconnection import charge_handshakes  # noqa: F401
@@ -105,27 +103,6 @@ def test_fast_sites_catch_up_after_an_outage_of_a_majority_site_on_a_slow_link(m
         simulation.run_for(59.9)  # After 60 s, the checker of P4 raises Violation.
 
         assert min(host.get_status().round for host in fast_hosts) >= round_number
-
-
-@mark_known_issue("the margin for rounding follows the current precision, not that of the batch")
-def test_update_that_was_rounded_before_a_switch_to_exact_stays_within_max_update_norm(monkeypatch):
-    values = np.random.default_rng(0).standard_normal(50_000)
-    delta, zeros = (0.999 * values / np.linalg.norm(values)).astype(np.float32), np.zeros(50_000, np.float32)
-    options = {"precision": Precision.COMPACT, "site_sizes": (3, 1, 1), "max_update_norm": 1.0}
-    with test_unusual_deltas.run_fleet(monkeypatch, {"weight": zeros}, **options) as simulation:
-        host = simulation.hosts[-1]
-        for item in simulation.hosts:
-            simulation.operator.watch_roster(item)
-        simulation.wait_for_round(base_round := commit_change(simulation, is_paused=True), simulation.hosts)
-        test_unusual_deltas.submit_delta(simulation, host, {"weight": delta}, base_round)
-        settings = msgspec.structs.replace(simulation.settings, precision=msgspec.UNSET)
-        commit_change(simulation, settings=settings)
-        round_number = commit_change(simulation, is_paused=False) + 1
-        simulation.wait_for_round(round_number, simulation.hosts)
-        (_,) = simulation.call_peer(host, methodcaller("get_round", round_number)).updates
-        model = decode_file(simulation.call_peer(host, methodcaller("get_model", round_number)))
-
-    assert np.linalg.norm(model["weight"]) <= 1.0
 
 
 @mark_known_issue("without its store, a box knows only the provisioned addresses")

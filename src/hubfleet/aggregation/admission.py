@@ -68,9 +68,16 @@ class Weighting:
     metrics: dict[str, float]
 
 
+def _list_measured_updates(manifest: Manifest, ledger: Ledger) -> list[MeasuredUpdate]:
+    """A relay does not predict needs_margin, so return_mixed_batches separates an update that only it clips."""
+    if ledger.roster.settings.is_compact or not (manifest.checksum and manifest.checksum.variances):
+        return manifest.measured_updates
+    return [item._replace(needs_margin=True) for item in manifest.measured_updates]
+
+
 def compute_weighting(limits: Limits, manifests: Sequence[Manifest], ledger: Ledger) -> Weighting:
     """Return the weighting of manifests in the round after ledger.round."""
-    adjustments = limits.compute_adjustments([manifest.measured_updates for manifest in manifests])
+    adjustments = limits.compute_adjustments([_list_measured_updates(item, ledger) for item in manifests])
     by_key = {item.key: item for item in adjustments}
     batches = [[get_adjustment(by_key, update) for update in manifest.updates] for manifest in manifests]
     counts = [sum(item.capped_sample_count for item in batch) for batch in batches]
@@ -129,10 +136,9 @@ class BatchAdmission:
     def return_mixed_batches(self, limits: Limits) -> list[UpdateKey]:
         """Remove the batches that no single coefficient serves, separate their unusual updates, and return
         their keys."""
-        mixed = {
-            item.id: item for item in self.accepted if not limits.can_weight_together(item.measured_updates)
-        }
-        updates = {item.update.key: item for manifest in mixed.values() for item in manifest.measured_updates}
+        batches = {item.id: _list_measured_updates(item, self._ledger) for item in self.accepted}
+        mixed = {key: batch for key, batch in batches.items() if not limits.can_weight_together(batch)}
+        updates = {item.update.key: item for batch in mixed.values() for item in batch}
         self.separated_peers |= make_bitmap(
             key[0] for key, item in updates.items() if not limits.is_ordinary(item)
         )
@@ -156,7 +162,9 @@ class BatchAdmission:
         return [manifest for manifest in self.accepted if rejected_keys.isdisjoint(manifest.keys)], rejections
 
     def _list_updates(self) -> list[MeasuredUpdate]:
-        accepted = (item for manifest in self.accepted for item in manifest.measured_updates)
+        accepted = (
+            item for manifest in self.accepted for item in _list_measured_updates(manifest, self._ledger)
+        )
         return [*accepted, *self.returned_updates.values()]
 
     def _find_conflicts(self, manifest: Manifest) -> list[UpdateKey]:

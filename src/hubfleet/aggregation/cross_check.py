@@ -42,7 +42,7 @@ class RecomputeRound(Message, frozen=True):
     manifest_digests: tuple[Digest, ...]
     parent_hash: Digest
     plan_id: int
-    returned_updates: tuple[tuple[Update, Norms], ...]
+    returned_updates: tuple[tuple[Update, Norms, bool], ...]
     """See BatchAdmission.returned_updates."""
 
 

@@ -65,6 +65,8 @@ class MeasuredUpdate(NamedTuple):
     update: Update
     norms: Sequence[float]
     """In the order of NORM_KINDS. A missing one is 0."""
+    needs_margin: bool = False
+    """Its batch was rounded before a switch to exact, whose max_update_norm has no margin for rounding errors."""
 
 
 @dataclass(frozen=True)
@@ -131,8 +133,8 @@ class Limits:
         self._peer_ids = peer_ids
         self._is_enrolled = np.bincount(np.fromiter(peer_ids, int), minlength=1) > 0
         self._updates = sorted(updates, key=lambda item: item.update.base_round)
-        self._owners = np.array([update.peer for update, _ in self._updates], int)
-        counts = np.array([update.sample_count for update, _ in self._updates], float)
+        self._owners = np.array([item.update.peer for item in self._updates], int)
+        counts = np.array([item.update.sample_count for item in self._updates], float)
         self._counts = self._merge_values(self._select_enrolled(history.sample_counts), counts)
         self._usual_count, self._upper_median_count = find_medians(self._counts)
         median_count = (self._usual_count + self._upper_median_count) / 2
@@ -175,7 +177,7 @@ class Limits:
         kind, history = NORM_KINDS[index], self._history
         peak = _get_item(history.peak_norms, index, 0.0)
         max_norm = kind.max_rms * math.sqrt(value_count)
-        norms = np.array([_get_item(norms, index, 0.0) for _, norms in self._updates], float)
+        norms = np.array([_get_item(item.norms, index, 0.0) for item in self._updates], float)
         norms[norms > max_norm] = 0.0
         previous_values = self._select_enrolled(decode_table(_get_item(history.norm_tables, index, b"")))
         values = self._merge_values(previous_values, norms)
@@ -229,7 +231,7 @@ class Limits:
     def _is_small(self, item: MeasuredUpdate) -> bool:
         """A fast test that implies is_ordinary, since no threshold factor is below 1. Most updates pass it."""
         is_capped = item.update.sample_count > self.max_sample_count
-        return not is_capped and all(map(operator.le, item.norms, self._small_norms))
+        return not (is_capped or item.needs_margin) and all(map(operator.le, item.norms, self._small_norms))
 
     def find_rejection_reason(self, item: MeasuredUpdate) -> str | None:
         for kind, limit, norm in zip(NORM_KINDS, self._norm_limits, item.norms, strict=False):
@@ -252,12 +254,15 @@ class Limits:
             return 1.0
         pairs = zip(self._norm_limits, item.norms, strict=False)
         exceeded = [pair for pair in pairs if self._compute_excess(item.update, *pair) > 1]
-        factor = self._max_update_norm / item.norms[0] if self.exceeds_max_norm(item) else 1.0
+        factor = self._compute_max_norm(item) / item.norms[0] if self.exceeds_max_norm(item) else 1.0
         return min([factor, *(limit.compute_clip_factor(norm) for limit, norm in exceeded)])
 
     def exceeds_max_norm(self, item: MeasuredUpdate) -> bool:
         """Only parameters count: the change of a variance has the scale of the data, whatever the step size."""
-        return _get_item(item.norms, 0, 0.0) > self._max_update_norm
+        return _get_item(item.norms, 0, 0.0) > self._compute_max_norm(item)
+
+    def _compute_max_norm(self, item: MeasuredUpdate) -> float:
+        return self._max_update_norm / (MAX_NORM_GROWTH if item.needs_margin else 1)
 
     def needs_own_batch(self, item: MeasuredUpdate) -> bool:
         """Return whether no other update can share the coefficient of item, or its rejection."""
@@ -287,14 +292,14 @@ class Limits:
 
         The clipped updates of one batch share the smallest factor, so a mistaken site still uploads one vector.
         """
-        counts = [update.sample_count for batch in batches for update, _ in batch]
+        counts = [item.update.sample_count for batch in batches for item in batch]
         # A second mistaken count must not raise the cap of the first.
         others_count = sum(count for count in counts if count <= self.max_sample_count)
         cap = min(self._capped_count, others_count or math.inf)
         adjustments = []
         for batch in batches:
             factor = min(map(self.compute_clip_factor, batch))
-            for update, _ in batch:
+            for update in (item.update for item in batch):
                 count = int(cap) if update.sample_count > self.max_sample_count else update.sample_count
                 if factor < 1 or count < update.sample_count:
                     adjustments.append(Adjustment(update.peer, update.base_round, count, factor))

@@ -38,7 +38,10 @@ class RoundContent:
             tuple(item.digest for item in self.inputs),
             ledger.record.hash,
             plan_id,
-            tuple((update, tuple(norms)) for update, norms in admission.returned_updates.values()),
+            tuple(
+                (item.update, tuple(item.norms), item.needs_margin)
+                for item in admission.returned_updates.values()
+            ),
         )
         self.is_confirmed = False
         """Whether a second peer has computed the same spec."""
