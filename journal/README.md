@@ -532,6 +532,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A momentum close to 1 overflowed the codes of a short piece](subtractive-code-overflow.md)
 - [A replica kept copying an update after its owner had returned](further-copy-after-a-pause.md)
 - [A round closes without its last percent](last-percent.md)
+- [A rounded update exceeded `--max-update-norm` after a switch to `exact`](rounded-update-after-a-switch-to-exact.md)
 - [A slow majority committed rounds faster than they left it](slow-majority.md)
 - [Few sources left a link with a long round trip idle](few-sources-at-a-long-round-trip.md)
 - [No ping found a starved hub or relay](starved-peers.md)

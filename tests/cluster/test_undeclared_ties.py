@@ -114,7 +114,6 @@ def test_rollback_to_a_round_with_ties_keeps_the_later_ones(tied_fleet):
     assert read_current_ties(fleet) == set(map(create_tie, ("abc", "de", "fg")))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its header declares that nothing is tied")
 def test_export_keeps_the_ties_that_a_rollback_has_added(tied_fleet, tmp_path):
     fleet, set_model = tied_fleet
     round_number = set_model()
@@ -124,3 +123,7 @@ def test_export_keeps_the_ties_that_a_rollback_has_added(tied_fleet, tmp_path):
     (path := tmp_path / "export.safetensors").write_bytes(client.get_model_file(round_number))
     commit(fleet, "model", "set", "--file", path)
     assert read_current_ties(fleet) == {create_tie("ab")}
+    commit(fleet, "model", "set", "--file", path, "--allow-untied")
+    assert read_current_ties(fleet) == set()
+    commit(fleet, "model", "set", "--file", path)
+    assert read_current_ties(fleet) == set()

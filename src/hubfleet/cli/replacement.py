@@ -39,6 +39,10 @@ def set_model(
         Path | None, typer.Option("--file", metavar="FILE", help="A safetensors file, with any tensors.")
     ] = None,
     statistics: StatisticsOption = None,
+    allow_untied: Annotated[
+        bool,
+        typer.Option("--allow-untied", help="Keep only the ties of that round, or that the file declares."),
+    ] = False,
 ) -> None:
     """Make an earlier round or a file the next round's model. Updates for the current model are rejected."""
     if (source_round is None) == (path is None) or (statistics and not path):
@@ -59,10 +63,17 @@ def set_model(
             source_round,
             (model_format := ledger.find_model_format(genesis, source_round)),
         )
-    if not (path and _has_declaration(model)):
+    if not (allow_untied or (path and _has_declaration(model))):
         model_format = _add_ties(
             model, model_format, (ledger.find_model_format(genesis, item) for item in rounds)
         )
+    elif earlier and not allow_untied:  # The header of an export lacks the ties that a rollback has added.
+        declared_format, model_format = model_format, _add_ties(model, model_format, [earlier])
+        if model_format != declared_format:
+            print_warning(
+                f"the model keeps the ties of round {format_round}, which has the same header, although its "
+                "declaration omits them; to untie them, repeat the command with --allow-untied"
+            )
     layout, sha256 = model_format.create_layout(), hashlib.sha256(model).digest()
     stored_format = format_round if format_round is not None and model_format == earlier else model_format
     replacement = Replacement(sha256, len(model), stored_format, source_round)
