@@ -144,7 +144,7 @@ class Transfers:
         self._context = context
         self._vector_store = vector_store
         self._shard_admission = shard_admission
-        self._receive_windows = ReceiveWindows()
+        self._receive_windows = ReceiveWindows(vector_store.get_free_buffer_bytes)
         self._can_write = can_write
         self._is_fenced = is_fenced
         self._disk_changed = disk_changed
@@ -498,7 +498,11 @@ class Transfers:
             return OfferReply(True, progress_count=count, site_upload=self.site_upload), b""
         byte_count = (offer.shard_bytes if is_shard else entry.chunk_layout.encoded_size) - entry.stored_bytes
         window_bytes = self._receive_windows.open_window(
-            _get_window_key(sender, entry), byte_count, get_time(), self._context.settings.request_timeout
+            _get_window_key(sender, entry),
+            byte_count,
+            get_time(),
+            self._context.settings.request_timeout,
+            is_shard,
         )
         present_blocks = encode_bitmap(make_bitmap(list(entry.digests)))
         return OfferReply(False, present_blocks, window_bytes=window_bytes), b""
@@ -566,7 +570,7 @@ class Transfers:
             is_stored = await self._run_while_writable(store_blocks())
         window_key = _get_window_key(sender, entry)
         window_bytes = self._receive_windows.renew_window(
-            window_key, len(payload), get_time(), self._context.settings.request_timeout
+            window_key, len(payload), get_time(), self._context.settings.request_timeout, entry.is_shard
         )
         if is_stored:
             self._receive_windows.close_window(window_key)

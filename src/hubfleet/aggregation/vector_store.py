@@ -301,6 +301,9 @@ class VectorStore:
         sum_bytes = int(MAX_SIZE_RATIO * size / context.roster.hub_count)
         return max(0, min(size, MAX_RUNNING_SUM_BYTES - sum_bytes))
 
+    def get_free_buffer_bytes(self) -> int:
+        return max(0, self.get_buffer_limit() - self._files.buffered_bytes)
+
     async def try_buffer_blocks(self, entry: Entry, blocks: range, payload: Buffer) -> bool:
         """Like write, for a shard that fits in memory. Return False if write must follow. Raises OSError.
 
@@ -325,7 +328,7 @@ class VectorStore:
     def _can_buffer(self, entry: Entry, byte_count: int) -> bool:
         has_file = entry.state != EntryState.EMPTY or entry.lock.locked()
         is_eligible = entry.is_shard and self.contains(entry) and not has_file
-        return is_eligible and self._files.buffered_bytes + byte_count < self.get_buffer_limit()
+        return is_eligible and byte_count < self.get_free_buffer_bytes()
 
     def _buffer_blocks(self, entry: Entry, blocks: range, data: Buffer) -> None:
         try:

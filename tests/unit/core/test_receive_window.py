@@ -38,3 +38,32 @@ def test_finished_and_silent_senders_return_their_shares():
     for sender in range(100, 200):
         assert windows.open_window(sender, MAX_WINDOW_BYTES, TIMEOUT + 1, TIMEOUT) == MAX_WINDOW_BYTES
         windows.renew_window(sender, MAX_WINDOW_BYTES, TIMEOUT + 1, TIMEOUT)
+
+
+def test_shards_that_fit_the_buffer_leave_the_budget_to_other_vectors():
+    shard_bytes, sender_count = 230_000, 300
+    windows = ReceiveWindows(lambda: sender_count * shard_bytes)
+    for sender in range(sender_count):
+        assert windows.open_window(sender, shard_bytes, 0.0, TIMEOUT, is_shard=True) >= shard_bytes
+
+    assert windows.open_window("update", VECTOR_BYTES, 0.0, TIMEOUT) == MAX_WINDOW_BYTES
+    sizes = [windows.open_window(("update", index), VECTOR_BYTES, 0.0, TIMEOUT) for index in range(1000)]
+    assert MAX_WINDOW_BYTES + sum(sizes) <= get_receive_budget()
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_payloads_and_buffered_shards_stay_within_the_budget_and_the_buffer_limit(seed):
+    rng, payloads, limit_bytes, buffered_bytes = random.Random(seed), {}, 80 * 2**20, 0
+    windows, peak_bytes = ReceiveWindows(lambda: limit_bytes - buffered_bytes), 0
+    for _ in range(5000):
+        is_shard = (sender := rng.randrange(300)) >= 10
+        if sender in payloads:
+            buffered_bytes = min(limit_bytes, buffered_bytes + is_shard * payloads[sender])
+            payloads[sender] = windows.renew_window(sender, payloads[sender], 0.0, TIMEOUT, is_shard)
+        else:
+            payloads[sender] = windows.open_window(sender, VECTOR_BYTES, 0.0, TIMEOUT, is_shard)
+        peak_bytes = max(peak_bytes, sum(payloads.values()))
+
+        assert sum(payloads.values()) + buffered_bytes <= get_receive_budget() + limit_bytes
+
+    assert peak_bytes > get_receive_budget() and buffered_bytes == limit_bytes
