@@ -1,6 +1,7 @@
 """The production network: mutual TLS 1.3 over TCP. This file listens, dials and authenticates."""
 
 import asyncio
+import concurrent.futures
 import errno
 import logging
 import os
@@ -38,6 +39,9 @@ _WARNING_INTERVAL_SECONDS = 10.0
 _OTHER_VERSION_SECONDS = 60.0
 """How long get_other_versions lists a peer after its latest connection."""
 _LISTEN_BACKLOG = 1024
+_MAX_INLINE_HANDSHAKE_COUNT = 8
+"""With more inbound handshakes in progress, threads compute them. See journal/queue-at-the-slowest-hub.md."""
+_HANDSHAKE_THREAD_COUNT = 2
 _TCP_NOTSENT_LOWAT = 25  # From linux/tcp.h. A Python built against old headers lacks the constant.
 _SOCKET_OPTIONS = (
     (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1),
@@ -83,6 +87,9 @@ class TlsNetwork:
         self._listeners: list[socket.socket] = []
         self._handshakes: dict[asyncio.Task[None], str] = {}
         """The remote host of each inbound handshake, oldest first."""
+        self._handshake_executor = concurrent.futures.ThreadPoolExecutor(
+            _HANDSHAKE_THREAD_COUNT, "hubfleet-tls"
+        )
         self._failure_limiter = RateLimiter(FAILED_HANDSHAKES_PER_SECOND, FAILED_HANDSHAKE_BURST_SIZE)
         self._inbound: set[TlsConnection] = set()
         self._outbound: set[TlsConnection] = set()
@@ -177,6 +184,7 @@ class TlsNetwork:
             self._retained.popitem()[1].close()
         for task in self._handshakes:
             task.cancel()
+        self._handshake_executor.shutdown(wait=False)
         for connection in (*self._inbound, *self._outbound):
             connection.close()
 
@@ -305,13 +313,27 @@ class TlsNetwork:
             async with asyncio.timeout(self._handshake_timeout):
                 while True:
                     try:
-                        tls_socket.do_handshake()
+                        await self._advance_handshake(tls_socket)
                         return get_remote_identity(tls_socket)
                     except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as error:
                         is_write = isinstance(error, ssl.SSLWantWriteError)
                     await self._wait_until_ready(tls_socket, is_write)
         except TimeoutError:
             raise TimeoutError(f"the TLS handshake took over {self._handshake_timeout:g} s") from None
+
+    async def _advance_handshake(self, tls_socket: ssl.SSLSocket) -> None:
+        """OpenSSL computes without the GIL, so a hub's event loop can serve its first senders meanwhile."""
+        if not tls_socket.server_side or len(self._handshakes) <= _MAX_INLINE_HANDSHAKE_COUNT:
+            tls_socket.do_handshake()
+            return
+        step = self._handshake_executor.submit(tls_socket.do_handshake)
+        try:
+            await asyncio.wrap_future(step)
+        except asyncio.CancelledError:
+            # The caller closes tls_socket, and a running step must not use the next socket with that descriptor.
+            if not step.cancel():
+                concurrent.futures.wait([step])  # tls_socket is non-blocking, so this takes milliseconds.
+            raise
 
     async def _wait_until_ready(self, waiting_socket: socket.socket, is_write: bool) -> None:
         loop, descriptor = self._loop, waiting_socket.fileno()
