@@ -37,6 +37,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Connected peers reported `isolated` while their disks wrote promises](isolated-while-promising.md)
 - [Coordinators stepped down in turn behind a slow former hub](stall-behind-a-former-hub.md)
 - [Data path](data-path.md)
+- [Every batch waited in the queue of the slowest hub](queue-at-the-slowest-hub.md)
 - [Failing over in seconds](fast-failover.md)
 - [Flapping sites were elected as hubs again and again](flapping-hubs.md)
 - [Live hubs were replaced](live-hubs-replaced.md)

@@ -17,6 +17,10 @@ MAX_PEER_ID = 2**16 - 1
 DEFAULT_LINK_MBIT = 1000.0
 HUB_RATE_MARGIN = 2.0
 MAX_DERIVED_HUB_COUNT = 64  # Every heartbeat lists the hubs, and every site connects to each.
+SITES_PER_HUB = 8  # A hub then decodes as many models per round as a relay with all its children.
+MIN_CPU_BOUND_SITE_COUNT = (
+    128  # With fewer sites, a hub's intake is too short to pay for further connections.
+)
 DEFAULT_HEARTBEAT_SECONDS = 2.0
 MIN_HEARTBEAT_SECONDS = 0.1
 MAX_HEARTBEAT_SECONDS = 12.5
@@ -413,11 +417,14 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
         """The configured number of hubs, or the number that the link rates need. See journal/hub-election.md.
 
         That is the count nearest to sqrt(peers / 10) whose capacity reaches _required_hub_capacity. If none
-        does, it is the count with the highest capacity.
+        does, it is the count with the highest capacity. A fleet of many sites aims at sites / SITES_PER_HUB if that
+        is more. See journal/queue-at-the-slowest-hub.md.
         """
         if self.settings.hub_count:
             return min(self.settings.hub_count, len(self.members))
         default = max(2, round(math.sqrt(len(self.members) / 10)))
+        if len(self.by_site) >= MIN_CPU_BOUND_SITE_COUNT:
+            default = max(default, min(len(self.by_site) // SITES_PER_HUB, MAX_DERIVED_HUB_COUNT))
 
         def get_rank(count: int) -> tuple[float, int]:
             return -min(self._compute_hub_capacity(count), self._required_hub_capacity), abs(count - default)

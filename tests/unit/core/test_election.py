@@ -49,8 +49,8 @@ def test_reference_fleet_agrees_on_fast_sites_and_has_backups():
     assert len(overlay.count_hub_lists(overlay.gateways)) == 1
     hubs = overlay.elect_hubs(cycle_count=2)  # The other peers are up to 2 LAN hops behind.
     candidates = overlay.elections[95].list_candidates()
-    assert tuple(candidates[:20]) == hubs
-    assert len(get_sites(roster, candidates)) == 20 + BACKUP_COUNT
+    assert tuple(candidates[:37]) == hubs
+    assert len(get_sites(roster, candidates)) == 37 + BACKUP_COUNT
     assert {roster.by_id[peer_id].uplink_mbit for peer_id in candidates} == {500.0}
 
 

@@ -26,7 +26,7 @@ def test_fleet_without_rates_has_the_default_count_and_no_slow_site(peer_count, 
 @pytest.mark.parametrize(
     ("roster", "expected_count", "expected_rates"),
     [
-        (load_roster("sites-4000"), 20, {500}),
+        (load_roster("sites-4000"), 37, {500}),
         (load_roster("sites-1000"), 10, {500}),
         (load_roster("sites-200"), 4, {100, 500}),
         (create_rated_roster(*[100] * 70, *[10] * 131), 40, {100}),
@@ -42,6 +42,13 @@ def test_no_fast_site_needs_longer_as_a_hub_than_the_slowest_uplink(roster, expe
     for peer_id in roster.well_connected:
         seconds = received_model_count / roster.by_id[peer_id].hub_bytes_per_second
         assert seconds <= 1 / roster.slowest_uplink_bytes_per_second
+
+
+@pytest.mark.parametrize(
+    ("site_count", "expected"), [(127, 5), (128, 16), (300, 37), (1000, MAX_DERIVED_HUB_COUNT)]
+)
+def test_fleet_of_many_sites_has_one_hub_per_8_sites(site_count, expected):
+    assert create_roster(*[2] * site_count).hub_count == expected
 
 
 def test_derived_count_is_bounded():
