@@ -70,6 +70,8 @@ class Upload:
         self._unconfirmed = set(transfers.chunk_layout.chunks)
         self._senders: dict[int, tuple[asyncio.Task[None], Progress]] = {}
         """For each shard owner, the task that sends its chunks."""
+        self._first_durations: dict[int, float] = {}
+        """For each shard owner of an earlier placement, how long its shard took. A later placement only offers it."""
         self._reported_hubs: set[tuple[int, int]] = set()
         """Each with the id of the plan at that time."""
         self._deadline_factor = 1
@@ -135,8 +137,10 @@ class Upload:
                     self._measure_idle_time(),
                 )
             finally:
-                for task, _ in self._senders.values():
+                for owner, (task, progress) in self._senders.items():
                     task.cancel()
+                    if not progress.remaining_count:
+                        self._first_durations.setdefault(owner, progress.duration)
                 self._senders.clear()
             assert self._vector.is_final, "a chunk is confirmed only under the final manifest"
             manifest, seconds = self._vector.manifest, get_time() - start_time - self._idle_seconds
@@ -302,7 +306,13 @@ class Upload:
         slack_seconds = min(2 * self._detector.hub_timeout, context.settings.request_timeout)
         overdue_owners = []
         for owner, (_, progress) in self._senders.items():
-            durations = sorted(item.duration for other, item in remote.items() if other != owner)
+            # A new shard owner must receive the bytes, so the others' responses to an offer are no measure for it.
+            earlier = {} if owner in self._first_durations else self._first_durations
+            durations = sorted(
+                max(item.duration, earlier.get(other, 0.0))
+                for other, item in remote.items()
+                if other != owner
+            )
             median_seconds = durations[(len(durations) - 1) // 2] if durations else stated_seconds
             timeout = max(DEADLINE_FACTOR * median_seconds, stated_seconds) + slack_seconds
             if (
