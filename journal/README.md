@@ -11,6 +11,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A crash left `model.json` describing another model](stale-description-after-a-crash.md)
 - [A dropped `model set` could commit its model under another round's updates](dropped-replacement-committed-under-other-updates.md)
 - [A fleet with a model header above 2 MiB could not roll back](rollback-with-a-large-header.md)
+- [A healthy replacement hub was replaced for slowness](replacement-hub-judged-by-offers.md)
 - [A hub accepted whatever was sent](hub-admission.md)
 - [A late batch lengthened the reduction](reduction-with-former-hubs.md)
 - [A late failover closed the round before the resend](late-failover-closed-too-soon.md)

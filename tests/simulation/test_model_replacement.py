@@ -1,5 +1,6 @@
 """`hubfleet model set` in a simulated fleet. Simulation.finish checks every model and the state of every update."""
 
+import asyncio
 from contextlib import ExitStack, contextmanager
 from dataclasses import replace
 from unittest import mock
@@ -344,6 +345,8 @@ def test_start_after_a_recovery_does_not_fence_again_for_a_round_that_it_has_rep
 
         if kind == "rollback":
             restarted.peer.components.state.changed.subscribe(restart_after_saved_recovery)
+            # The model's write outlasts that of the state file, and so this process.
+            restarted.peer.components.store.save_model = lambda *arguments: asyncio.Event().wait()
 
         RecoveryOperator(simulation, mock.Mock()).start_command(survivors[0])
 
