@@ -70,11 +70,8 @@ class UpdateReplicator:
         lan_seconds = 2 * self._transfers.estimate_lan_seconds()
         is_recent = get_time() - self._confirmed_times[entry] < self._context.heartbeat_interval + lan_seconds
         # A relay that the update has bypassed would hold back its batch, and with it the site's.
-        replica, ancestors = (
-            self.replicas[entry],
-            self._routes.get_tree(entry.manifest.base_round).list_ancestors(),
-        )
-        return is_recent and self._context.is_in_site(replica) and replica not in ancestors[1:]
+        replica, route = self.replicas[entry], self._routes.get_tree(entry.manifest.base_round).list_route()
+        return is_recent and self._context.is_in_site(replica) and replica not in route[1:]
 
     def get_progress_time(self, entry: Entry) -> float:
         """Return when a copy of entry last made progress."""

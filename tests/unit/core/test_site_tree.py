@@ -5,7 +5,7 @@ import pytest
 
 from hubfleet.aggregation.site_tree import FAN_IN, SiteTree
 
-SITE_SIZES = [2, 3, FAN_IN + 1, FAN_IN + 2, 73, 74, 200]
+SITE_SIZES = [2, 3, FAN_IN + 1, FAN_IN + 2, 17, 18, 73, 74, 200]
 
 
 def create_trees(site_size, base_round=0):
@@ -47,6 +47,26 @@ def test_relay_expects_exactly_the_updates_that_are_routed_through_it(site_size)
         for relay in {replica, *trees[replica].list_ancestors()} - {peer_id}:
             expected_senders[relay].append(peer_id)
     assert {peer_id: sorted(tree.list_senders()) for peer_id, tree in trees.items()} == expected_senders
+
+
+@pytest.mark.parametrize("site_size", [18, 40, 66, 73])
+def test_root_of_two_levels_receives_no_more_vectors_than_another_relay(site_size):
+    trees = create_trees(site_size)
+    input_counts = Counter(tree.list_replicas(set())[0] for tree in trees.values())
+    input_counts.update(
+        [trees[relay].list_ancestors()[0] for relay in input_counts if relay != trees[5].order[0]]
+    )
+    assert input_counts[trees[5].order[0]] == max(input_counts.values()) == FAN_IN + 1
+
+
+@pytest.mark.parametrize("site_size", SITE_SIZES)
+def test_update_bypasses_a_failed_replica_along_its_route_and_the_parent_stays_a_likely_replica(site_size):
+    for peer_id, tree in create_trees(site_size).items():
+        route, replicas = tree.list_route(), tree.list_replicas(set())
+        assert replicas[: len(route)] == route
+        assert tree.list_replicas({route[0]})[: len(route) - 1] == route[1:]
+        assert peer_id not in replicas
+        assert set(tree.list_ancestors()) <= set(replicas)
 
 
 def test_failed_parent_is_replaced_by_the_grandparent_and_a_failed_root_by_its_first_child():
