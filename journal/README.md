@@ -123,6 +123,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A peer with a failed disk forwarded no model](failed-bridge-forwards-no-model.md)
 - [A pin delayed a site's catch-up](pin-delayed-the-catch-up.md)
 - [A restarted box imported the model beside its site's delta](model-imported-beside-the-delta.md)
+- [A restarted relay catches up before it sums](sums-after-the-catch-up.md)
 - [A returning box started again if its site's importer stopped](awaited-import-lost.md)
 - [A returning box waited for the paused peers of its site](catch-up-beside-paused-peers.md)
 - [A series of changes restarted a download again and again](changes-restarted-a-download.md)
@@ -532,6 +533,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A hub verifies rounded shards in memory, on its event loop](shards-in-memory.md)
 - [A model of many tensors exceeded the documented memory](many-tensors-exceeded-the-memory.md)
 - [A momentum close to 1 overflowed the codes of a short piece](subtractive-code-overflow.md)
+- [A relay's own update goes to the next relay](relay-updates.md)
 - [A replica kept copying an update after its owner had returned](further-copy-after-a-pause.md)
 - [A round closes without its last percent](last-percent.md)
 - [A rounded update exceeded `--max-update-norm` after a switch to `exact`](rounded-update-after-a-switch-to-exact.md)

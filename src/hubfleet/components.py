@@ -31,6 +31,7 @@ from hubfleet.overlay.failure_detector import FailureDetector
 from hubfleet.overlay.heartbeat_backoff import HeartbeatBackoff
 from hubfleet.overlay.links import Links
 from hubfleet.overlay.plan import CurrentPlan
+from hubfleet.runtime.tasks import get_time
 from hubfleet.store.round_store import RoundStore
 from hubfleet.updates.drain import UpdateDrain
 from hubfleet.updates.expiry_log import ExpiryLog
@@ -171,6 +172,10 @@ class PeerComponents:
         self.voter.is_unencoded = self.symbol_keeper.is_unencoded
         self.voter.is_incomplete = self.symbol_keeper.is_incomplete
         transfers.wait_for_download = disseminator.wait_for_download
+        self.relay.wait_for_catch_up = lambda: catch_up.changed.wait_until(
+            lambda: catch_up.is_caught_up,
+            links.start_time + disseminator.idle_estimator.max_delay_seconds - get_time(),
+        )
         transfers.takes_updates = lambda: catch_up.has_joined
         transfers.is_leaving = lambda: self.drain.is_leaving
         transfers.is_drained = lambda: self.drain.is_active

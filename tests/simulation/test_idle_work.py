@@ -7,6 +7,8 @@ from collections import Counter
 import numpy as np
 import pytest
 
+from hubfleet.aggregation.vector_store import VectorKind
+from hubfleet.aggregation.weighted_sum import WeightedSum
 from hubfleet.archive.symbol_transfer import SymbolTransfer
 from hubfleet.dissemination.download import Download
 from hubfleet.ledger.roster import Precision, Settings
@@ -193,6 +195,51 @@ def test_training_waits_for_a_committed_round_for_a_limited_time(monkeypatch, do
 
         assert (base_round > 3) == (download_seconds == 10)
         assert simulation.now < end_time + 5
+
+
+@pytest.mark.parametrize("download_seconds", [10, 100])
+def test_restarted_relays_sum_their_stored_updates_after_the_catch_up_or_a_timeout(
+    monkeypatch, download_seconds
+):
+    """Those sums made the relays the last boxes of a restart to hold the latest round."""
+    encode, request_chunks, sums = WeightedSum.encode, Download.request_chunks, []
+
+    async def record_sum(vector, *arguments):
+        host = simulation.hosts_by_name[asyncio.get_running_loop().name]
+        if host in site:
+            sums.append((simulation.now - start_time, get_disseminator(host).held_round))
+        await encode(vector, *arguments)
+
+    def request_chunks_late(download, *arguments):
+        host = simulation.hosts_by_name[asyncio.get_running_loop().name]
+        if host not in site or simulation.now > start_time + download_seconds:
+            request_chunks(download, *arguments)
+
+    def count_updates(host):
+        entries = host.peer.components.vector_store.list_complete(VectorKind.UPDATE)
+        return sum(entry.is_durable and entry.manifest.base_round == 2 for entry in entries)
+
+    with create_simulation() as simulation:
+        run_to_round(simulation, 2)
+        site = simulation.hosts[:3]
+        for host in site:
+            host.peer.components.batch_barrier.wait_for_senders = lambda *_: asyncio.sleep(1e6)
+        simulation.run_until(lambda: sum(map(count_updates, site)) == 6, 60, "the second copies")
+        for host in site:
+            host.kill()
+        simulation.wait_for_round(4)
+        start_time = simulation.now
+        monkeypatch.setattr(WeightedSum, "encode", record_sum)
+        monkeypatch.setattr(Download, "request_chunks", request_chunks_late)
+        for host in site:
+            host.start()
+
+        simulation.run_until(lambda: sums, 35, "the first sum")
+
+        seconds, held_round = sums[0]
+        assert (held_round >= 4 and seconds < 20) if download_seconds == 10 else seconds > 29
+        monkeypatch.setattr(Download, "request_chunks", request_chunks)
+        simulation.finish()
 
 
 def test_training_starts_at_once_after_a_restart_without_a_missed_round():

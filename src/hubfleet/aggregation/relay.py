@@ -15,7 +15,7 @@ cancelled before its manifest is final, so no receiver ever uses it.
 import asyncio
 import logging
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from typing import TypeAlias
 
@@ -81,6 +81,7 @@ class Relay:
         cross_checker: CrossChecker,
         detector: FailureDetector,
     ) -> None:
+        self.wait_for_catch_up: Callable[[], Awaitable[object]] = lambda: asyncio.sleep(0)
         self._context = context
         self._current_plan = current_plan
         self._routes = routes
@@ -398,6 +399,8 @@ class Relay:
         async def encode_vector() -> list[UpdateKey]:
             """Return no conflicts."""
             with self._progress.count_as_progress(output.group[0]):
+                if any(entry.is_loaded for entry in output.inputs):
+                    await self.wait_for_catch_up()  # This sum would triple the time to rebuild the model.
                 await vector.encode(self._vector_store, verify_sum)
             log_progress(Milestone.BATCH_ENCODED)
             return await asyncio.get_running_loop().create_future()  # type: ignore[no-any-return]
