@@ -16,7 +16,7 @@ For release 0.4.0, with the answers in [a file of their own](release-on-4000-pee
 For release 0.5.0, with the answers in [another file](streaming-on-4000-peers.md):
 
 7. With 4 peers per core on uneven VMs, which functions and waits make up the path from a commit to the last batch? 32 cores hold too few sites to show the tail. 1,000 peers on 32 machines have 75.
-8. What do streaming and the other changes gain, old and new alternately on the same machines? The same 1,000 peers answer that.
+8. What do streaming and the other changes gain, old and new alternately on the same machines? 1,000 peers do not load a hub as 300 sites do, and hid the queue that the first run of 4,000 found. So this needs the full size.
 9. Do 4,000 peers take 13 s back to back, keep the p99 of the latency at 20 s once the schedule has settled, and catch up in 20 s after the 30% restart?
 
 4 peers per core need 125 machines of 8 cores, which is the smallest cluster for the first two.
