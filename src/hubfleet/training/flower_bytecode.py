@@ -1,11 +1,13 @@
-"""Finds two properties of a Flower ServerApp in its bytecode, because no short run of it would show them."""
+"""Finds properties of a Flower ServerApp in its bytecode, because no short run of it would show them."""
 
 import dis
 import inspect
 from collections.abc import Iterable
+from contextlib import suppress
 from types import CodeType, FrameType
 
 _FINAL_OPERATIONS = ("RETURN_", "RAISE_", "RERAISE", "JUMP_FORWARD", "JUMP_BACKWARD")
+_MUTATING_METHODS = ("append", "clear", "extend", "pop", "setdefault", "update")
 
 
 def can_start_again(frame: FrameType | None) -> bool:
@@ -64,3 +66,54 @@ def _list_attributes(strategy: object, method_names: Iterable[str], operation: s
             pending += [constant for constant in code.co_consts if isinstance(constant, CodeType)]
             pending += [method.__code__ for name, method in methods if name in code.co_names]
     return attributes
+
+
+def find_feedback_variables(
+    evaluate_fn: object, configs: list[object], config_functions: list[object]
+) -> set[str]:
+    """Return the variables that evaluate_fn changes, and that hold one of configs or that config_functions read."""
+    if not inspect.isfunction(evaluate_fn):
+        return set()
+    changed_names, inputs = (
+        _list_changed_variables(evaluate_fn.__code__),
+        list(map(_get_variables, config_functions)),
+    )
+    return {
+        name
+        for name, value in _get_variables(evaluate_fn).items()
+        if name in changed_names
+        and (
+            any(value is item for item in configs)
+            or any(name in item and value is item[name] for item in inputs)
+        )
+    }
+
+
+def _get_variables(function: object) -> dict[str, object]:
+    """Return the global and the nonlocal variables of function that have a value."""
+    if not inspect.isfunction(function):
+        return {}
+    code, namespace = function.__code__, function.__globals__
+    names = {item.argval for item in dis.get_instructions(code) if item.opname.endswith("_GLOBAL")}
+    variables = {name: namespace[name] for name in names & namespace.keys()}
+    for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
+        with suppress(ValueError):  # The cell is empty.
+            variables[name] = cell.cell_contents
+    return variables
+
+
+def _list_changed_variables(code: CodeType) -> set[str]:
+    """Find `name = ...`, `name.update(...)` and the like, and `name[key] = ...` with a constant or variable key."""
+    instructions = [item for item in dis.get_instructions(code) if item.opname != "EXTENDED_ARG"]
+    names = {item.argval for item in instructions if item.opname in ("STORE_GLOBAL", "STORE_DEREF")}
+    for first, second, third in zip(instructions, instructions[1:], instructions[2:], strict=False):
+        is_method_call = second.opname in ("LOAD_ATTR", "LOAD_METHOD") and second.argval in _MUTATING_METHODS
+        # An augmented assignment copies the container and the key.
+        is_item_change = third.opname in ("STORE_SUBSCR", "DELETE_SUBSCR") or (third.opname, third.arg) == (
+            "COPY",
+            2,
+        )
+        is_load = first.opname in ("LOAD_GLOBAL", "LOAD_DEREF")
+        if is_load and (is_method_call or (second.opname.startswith("LOAD_") and is_item_change)):
+            names.add(first.argval)
+    return names

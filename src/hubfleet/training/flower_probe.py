@@ -16,6 +16,8 @@ from hubfleet.training.seeds import create_generator
 REPLY_SCALES = (1e-3, 1e-3, 1.0, 100.0)
 """By round. Small replies show added noise, and large ones show clipping."""
 MIN_ROUND_COUNT = len(REPLY_SCALES) + 1
+_LARGE_WEIGHT_ROUND, _LARGE_WEIGHT_FACTOR = 2, 10**5
+"""The weights of that round show a cap on the sample count."""
 _TOLERANCE_EPSILONS = 16
 _DISTINCT_REPLY_COUNT = 2
 """The nodes share these, to save memory."""
@@ -43,6 +45,9 @@ class Probe:
         self._weight_key, self._clipping_norm = weight_key, clipping_norm
         self._model: dict[str, Array] = {name: array.numpy() for name, array in model.items()}
         self._tolerances = dict.fromkeys(self._model, 0.0)
+        dtype_names = {array.dtype.name for array in self._model.values()}
+        self._can_use_large_weights = dtype_names <= {"float32", "float64", "int64", "bool"}
+        """A strategy may multiply an array by its weight, which would overflow any other dtype."""
         self._replies: dict[int, dict[str, flower.Array]] = {}
         self._weights: dict[int, int] = {}
         """By node, of the replies that await their aggregation."""
@@ -73,6 +78,8 @@ class Probe:
         self._check_model(model)
 
         weight, status = node_id**2, Status(Code.OK, "")
+        if len(self.rounds) == _LARGE_WEIGHT_ROUND and self._can_use_large_weights:
+            weight *= _LARGE_WEIGHT_FACTOR
         if array_key == "evaluateins.parameters":
             reply = compat.evaluateres_to_recorddict(EvaluateRes(status, 1.0, weight, {}))
             reply["evaluateres.metrics"] = self._legacy_metrics_class()

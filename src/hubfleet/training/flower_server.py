@@ -36,7 +36,11 @@ from hubfleet.errors import ConfigurationError
 from hubfleet.training import flower_probe
 from hubfleet.training.file_overlay import FileOverlay
 from hubfleet.training.fitting import describe_error
-from hubfleet.training.flower_bytecode import can_start_again, find_feedback_attributes
+from hubfleet.training.flower_bytecode import (
+    can_start_again,
+    find_feedback_attributes,
+    find_feedback_variables,
+)
 from hubfleet.training.flower_schedule import (
     SCHEDULE_ROUND_COUNT,
     MessageTemplate,
@@ -125,6 +129,8 @@ class _ServerRun:
         self._evaluate_config = flower.ConfigRecord()
         self._probe: flower_probe.Probe | None = None
         self._probe_round_count = 0
+        self._has_skipped_rounds = False
+        """The probe is in a further round, which the strategy takes for the app's last one."""
 
     def run_app(self) -> NoReturn:
         self._patch_flower()
@@ -175,6 +181,10 @@ class _ServerRun:
             call.apply_defaults()
             self._evaluate_config = call.arguments.get("evaluate_config") or flower.ConfigRecord()
             if "evaluate_fn" in call.arguments:
+                configs = [call.arguments.get("train_config"), self._evaluate_config]
+                _check_central_evaluation(
+                    call.arguments["evaluate_fn"], [item for item in configs if item is not None], []
+                )
                 call.arguments["evaluate_fn"] = None  # A box lacks the server's data.
             if "num_rounds" in call.arguments:
                 call.arguments["num_rounds"] = self._extend_run(call.arguments["num_rounds"])
@@ -214,6 +224,8 @@ class _ServerRun:
                     f"its messages depend on {min(names)!r}, which it sets from results that no box has"
                 )
             attributes = dict(vars(item))
+            config_functions = [attributes.get("on_fit_config_fn"), attributes.get("on_evaluate_config_fn")]
+            _check_central_evaluation(attributes.get("evaluate_fn"), [], config_functions)
             for name, value in attributes.items():
                 if name.startswith("min_") and name.endswith(("_nodes", "_clients")):
                     setattr(item, name, min(max(value, 1), self._grid.node_count))
@@ -247,8 +259,17 @@ class _ServerRun:
             assert self._probe
             self._probe.begin_round(self._convert_model(model))
             if round_number > self._probe_round_count and not self._has_custom_loop:
-                self._finish_probe(is_last_round_complete=False)
+                if self._has_skipped_rounds or round_number > self._app_round_count:
+                    self._finish_probe(is_last_round_complete=False)
+                round_number = self._skip_to_last_round()
             return configure(round_number, model, *others)
+
+    def _skip_to_last_round(self) -> int:
+        """Return the number of the app's last round, which shows a rule that begins after the probed rounds."""
+        strategy, name = self._strategies[0], "aggregate_fit" if self._is_legacy else "aggregate_train"
+        aggregate, self._has_skipped_rounds = getattr(strategy, name), True
+        setattr(strategy, name, lambda _, *args: aggregate(self._app_round_count, *args))
+        return self._app_round_count
 
     def _convert_model(self, model: Any) -> flower.ArrayRecord:
         return compat.parameters_to_arrayrecord(model, True) if self._is_legacy else model
@@ -281,6 +302,8 @@ class _ServerRun:
         if not self._probe or not self._probe.checked_round_count:
             self._refuse("it completes no round with several nodes, so its aggregation cannot be checked")
         rounds = self._probe.rounds
+        if self._has_skipped_rounds:
+            self._finish(rounds[: self._probe_round_count])
         self._finish(rounds if is_last_round_complete else rounds[:-1])
 
     def _create_reply(self, message: flower.Message) -> flower.RecordDict:
@@ -351,6 +374,8 @@ class _ServerRun:
         except ConfigurationError as error:
             self._refuse(str(error))
         except Exception as error:
+            if self._has_skipped_rounds:  # The app need not support that.
+                self._finish_probe(is_last_round_complete=False)
             if self._probe and self._probe.has_supplied_optional_metric:  # The real one may be no number.
                 self._finish(dataclasses.replace(self._request, has_optional_metrics=False))
             if self._probe and 0 < self._app_round_count < len(self._probe.rounds):
@@ -369,6 +394,15 @@ class _ServerRun:
         with self._lock:
             self._connection.send(result)
             os._exit(0)
+
+
+def _check_central_evaluation(
+    evaluate_fn: object, configs: list[object], config_functions: list[object]
+) -> None:
+    if names := find_feedback_variables(evaluate_fn, configs, config_functions):
+        raise ConfigurationError(
+            f"its messages depend on {min(names)!r}, which its evaluate_fn changes, and no box runs evaluate_fn"
+        )
 
 
 def _compare_rounds(number: int, probed: RoundMessages, scheduled: RoundMessages) -> None:

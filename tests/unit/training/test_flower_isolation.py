@@ -171,19 +171,99 @@ def test_optional_metric_of_another_type_is_accepted(write_app):
     assert_same_messages()
 
 
+def create_rule_source(statement, round_count=4):
+    return create_legacy_source(
+        "Custom(**options)", LEGACY_OVERRIDE.format(statement) + f"ROUND_COUNT = {round_count}"
+    )
+
+
+def create_evaluation_source(statement):
+    return create_message_source(
+        definitions="history = {}",
+        start=f"def evaluate_model(number, arrays): {statement}\n    "
+        "strategy.start(grid, arrays, ROUND_COUNT, train_config=config, evaluate_fn=evaluate_model)",
+    )
+
+
+def create_legacy_evaluation_source(statement):
+    return create_legacy_source(
+        "FedAvg(**options | {'evaluate_fn': evaluate_model, 'on_fit_config_fn': create_config})",
+        "rate, losses, count = 1, [], 1\n"
+        "create_config = lambda number: {'lr': rate / (2 + len(losses))}\n"
+        f"def evaluate_model(number, arrays, config): {statement}",
+    )
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        create_rule_source("result.num_examples = min(result.num_examples, 60)"),
+        create_rule_source("result.num_examples = min(result.num_examples, 10**6)"),
+        create_rule_source("if number > 280: result.num_examples = 1", 290),
+        create_override_source("aggregate_train", "if number > 9000: result[0]['head'] = Array(np.ones(2))")
+        + "ROUND_COUNT = 9001",
+    ],
+    ids=["low cap", "high cap", "late rule", "late rule of the message API"],
+)
+def test_cap_on_the_weights_and_late_rule_are_refused(write_app, source):
+    write_app(source)
+    with pytest.raises(ConfigurationError, match="strategy Custom: its model is not the weighted mean"):
+        load_node()
+
+
+@pytest.mark.parametrize(
+    "statement",
+    ["pass", "self.numbers = {*getattr(self, 'numbers', [0]), number}; assert number - 1 in self.numbers"],
+)
+def test_app_with_more_rounds_than_the_probe_matches_flower(write_app, statement):
+    write_app(create_rule_source(statement, 290))
+    assert_same_messages(290)
+
+
+@pytest.mark.parametrize("dtype", ["float16", "float32"])
+def test_weights_of_the_probe_overflow_no_array(write_app, dtype):
+    definitions = f"INITIAL_ARRAYS = [np.ones(2, '{dtype}'), np.array([10**6])]\nclass Custom(FedAvg): pass"
+    write_app(create_legacy_source("Custom(inplace=False, **options)", definitions))
+    assert next(iter(load_node().get_initial_weights().values())).dtype == dtype
+
+
+@pytest.mark.parametrize(
+    ("source", "name"),
+    [
+        (create_evaluation_source("config.update(lr=config['lr'] / 2)"), "config"),
+        (create_evaluation_source("config['lr'] = 0.1"), "config"),
+        (create_evaluation_source("config['lr'] *= 0.5"), "config"),
+        (create_legacy_evaluation_source("global rate; rate /= 2"), "rate"),
+        (create_legacy_evaluation_source("losses.append(1.0)"), "losses"),
+    ],
+    ids=["method", "item", "augmented assignment", "global variable", "list"],
+)
+def test_central_evaluation_that_changes_the_config_is_refused(write_app, source, name):
+    write_app(source)
+    with pytest.raises(ConfigurationError, match=f"depend on '{name}', which its evaluate_fn changes"):
+        load_node()
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        create_evaluation_source(
+            "history[number] = config['lr']; history.update(config); history['a'] = config"
+        ),
+        create_legacy_evaluation_source("global count; count += rate + len(losses)"),
+    ],
+    ids=["message API", "client_fn"],
+)
+def test_central_evaluation_that_only_reads_the_config_matches_flower(write_app, source):
+    write_app(source)
+    assert_same_messages()
+
+
 UNDETECTED_APPS = {
     "sampling": create_message_source("FedAvg(fraction_train=0.5)"),
-    "real values": create_legacy_source(
-        "Custom(**options)", LEGACY_OVERRIDE.format("result.num_examples = min(result.num_examples, 60)")
-    ),
-    "late rule": create_legacy_source(
-        "Custom(**options)",
-        LEGACY_OVERRIDE.format("if number > 280: result.num_examples = 1") + "ROUND_COUNT = 290",
-    ),
-    "central evaluation": create_message_source(
-        start="strategy.start(grid, arrays, ROUND_COUNT, train_config=config, "
-        "evaluate_fn=lambda number, arrays: config.update(lr=config['lr'] / 2))"
-    ),
+    "real values": create_rule_source("if result.num_examples == 30: result.num_examples = 1"),
+    "late rule": create_rule_source("if number == 280: result.num_examples = 1", 290),
+    "central evaluation": create_evaluation_source("ConfigRecord.update(config, lr=config['lr'] / 2)"),
 }
 
 
