@@ -232,7 +232,8 @@ class _ServerRun:
                 elif self._is_probe and name in ("fraction_train", "fraction_fit"):
                     if not value and not attributes.get("min_fit_clients"):  # It overrides fraction_fit.
                         raise ConfigurationError(f"{name} is 0, so it trains no model")
-                    setattr(item, name, 1.0)
+                    if value < 1:
+                        raise ConfigurationError(f"{name} is {value}, and every box trains; set it to 1.0")
                 elif name.endswith(("_metrics_aggr_fn", "_metrics_aggregation_fn")) and value:
                     setattr(item, name, partial(flower_probe.aggregate_metrics, value))
         setattr(strategy, method_name, partial(self._configure_round, getattr(strategy, method_name)))
@@ -262,7 +263,13 @@ class _ServerRun:
                 if self._has_skipped_rounds or round_number > self._app_round_count:
                     self._finish_probe(is_last_round_complete=False)
                 round_number = self._skip_to_last_round()
-            return configure(round_number, model, *others)
+            node_count = others[0].num_available() if self._is_legacy else self._grid.node_count
+            messages = list(configure(round_number, model, *others) or ())
+            if 0 < len(messages) < node_count:
+                raise ConfigurationError(
+                    f"it trains {len(messages)} of {node_count} nodes in round {round_number}, and every box trains"
+                )
+            return messages
 
     def _skip_to_last_round(self) -> int:
         """Return the number of the app's last round, which shows a rule that begins after the probed rounds."""

@@ -1,4 +1,4 @@
-"""The check of a Flower app changes neither its client nor its files, and refuses no strategy for its sampling."""
+"""The check of a Flower app changes neither its client nor its files, and refuses what would train another model."""
 
 import asyncio
 import contextlib
@@ -113,7 +113,6 @@ def test_discarded_checkpoints_take_bounded_space(write_app):
 
 
 SAMPLING_APPS = {
-    "zero fraction": create_legacy_source("FedAvg(fraction_fit=0.0, min_fit_clients=3, **options)"),
     "small fraction": create_message_source("FedAvg(fraction_evaluate=0.2, min_evaluate_nodes=0)"),
     "fixed node count": create_override_source("configure_train", "result = random.sample(result, 9)"),
     "fixed client count": create_legacy_source(
@@ -123,11 +122,36 @@ SAMPLING_APPS = {
 
 
 @pytest.mark.parametrize("name", SAMPLING_APPS)
-def test_box_trains_and_evaluates_whatever_the_strategy_samples(write_app, name):
+def test_box_trains_and_evaluates_if_the_strategy_trains_all_nodes_of_the_probe(write_app, name):
     write_app(SAMPLING_APPS[name])
     trainer = load_node()
     trainer.fit(trainer.get_initial_weights(), FitContext(1, "peer", "site"))
     assert [item[1] for item in importlib.import_module("numpy_project").received] == ["evaluate", "train"]
+
+
+@pytest.mark.parametrize(
+    ("source", "reason"),
+    [
+        (create_message_source("FedAvg(fraction_train=0.5)"), "fraction_train is 0.5"),
+        (create_message_source("FedAvg(fraction_train=0.99, min_train_nodes=50)"), "fraction_train is 0.99"),
+        (
+            create_legacy_source("FedAvg(fraction_fit=0.0, min_fit_clients=3, **options)"),
+            "fraction_fit is 0.0",
+        ),
+        (create_override_source("configure_train", "result = result[::2]"), "it trains 3 of 6 nodes"),
+        (
+            create_legacy_source(
+                "Custom(**options)", "class Custom(FedAvg):\n num_fit_clients = lambda *_: (2, 2)"
+            ),
+            r"it trains 2 of \d nodes",
+        ),
+    ],
+    ids=["fraction", "fraction with a minimum", "zero fraction", "own rule", "fixed client count"],
+)
+def test_strategy_that_trains_only_some_nodes_is_refused(write_app, source, reason):
+    write_app(source)
+    with pytest.raises(ConfigurationError, match=f"is refused: strategy .*: {reason}"):
+        load_node()
 
 
 def test_legacy_strategy_that_samples_no_client_is_refused(write_app):
@@ -260,7 +284,6 @@ def test_central_evaluation_that_only_reads_the_config_matches_flower(write_app,
 
 
 UNDETECTED_APPS = {
-    "sampling": create_message_source("FedAvg(fraction_train=0.5)"),
     "real values": create_rule_source("if result.num_examples == 30: result.num_examples = 1"),
     "late rule": create_rule_source("if number == 280: result.num_examples = 1", 290),
     "central evaluation": create_evaluation_source("ConfigRecord.update(config, lr=config['lr'] / 2)"),
@@ -273,6 +296,13 @@ def test_app_beyond_the_probe_matches_flower_or_is_refused(write_app, name):
     write_app(UNDETECTED_APPS[name])
     with contextlib.suppress(ConfigurationError):
         assert_same_messages(importlib.import_module("numpy_project").ROUND_COUNT)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the probe has only 6 nodes")
+def test_strategy_that_trains_at_most_9_nodes_is_refused(write_app):
+    write_app(SAMPLING_APPS["fixed node count"])
+    with pytest.raises(ConfigurationError):
+        load_node()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only later calls from Python are redirected")
