@@ -270,5 +270,9 @@ def check_dashboard(history: History) -> Iterator[str]:
                     "rejected_update_count": len(record["rejected"]),
                     "metrics": record["metrics"],
                 }
+                if record.get("is_replaced") and row.get(
+                    "times"
+                ):  # No record lists what a new model rejects.
+                    expected["rejected_update_count"] += row["times"].get("replaced_update_count", 0)
                 if not expected.items() <= row.items():
                     yield f"the dashboard of {event['peer']} has {row}, expected {expected}"

@@ -33,7 +33,7 @@ from tests.launcher import support
 from tests.monitoring.test_alerts import RULES_PATH
 from tests.monitoring.test_dashboard import list_texts, list_titles
 from tests.monitoring.test_diagnosis import SETTLE_SECONDS, MonitoredFleet, run_fleet
-from tests.monitoring.test_round_reports import fetch_sites, fetch_times, get_unix_time
+from tests.monitoring.test_round_reports import fetch_times, get_unix_time
 from tests.programs import find_program
 from tests.simulation import test_membership, test_unusual_deltas
 from tests.simulation.test_controls import commit_change
@@ -356,21 +356,3 @@ def test_wan_counter_does_not_fall_at_a_recovery():
         recover_fleet(simulation, host)
 
         assert read_site_values(host, name).get("s0", sent_bytes) >= sent_bytes
-
-
-@mark_known_issue("the statistics count only the rejections in records")
-def test_sites_counts_the_updates_that_a_new_model_has_rejected():
-    with run_fleet(3, 3, 2) as fleet:
-        simulation, host, site_hosts = fleet.simulation, fleet.hosts[0], fleet.list_site_hosts("s2")
-        cut_id = simulation.partition(site_hosts, simulation.list_other_hosts(site_hosts))
-        simulation.run_for(SETTLE_SECONDS)
-        round_number = set_model(simulation, host, *choose_model(simulation, "rollback"))
-        simulation.heal_partition(cut_id)
-        simulation.wait_for_round(round_number + 3, fleet.hosts)
-        replaced = simulation.call_peer(
-            host, lambda _: fleet.monitors[host].fetch_replaced_updates(round_number)
-        )
-        if not replaced.update_ids:
-            pytest.fail("the new model has rejected no update")
-
-        assert fetch_sites(fleet, host, 20)["s2"].rejected_share > 0

@@ -161,7 +161,7 @@ def _format_round(view: RoundView, times: RoundTimes) -> tuple[object, ...]:
         len(view.updates),
         sum(update.capped_sample_count < update.sample_count for update in view.updates),
         sum(update.clip_factor < 1 for update in view.updates),
-        len(view.rejected),
+        len(view.rejected) + times.replaced_update_count,
         times.time and format_time(times.time),
         *(None if value is None else f"{value:.1f}" for value in durations),
         "; ".join(causes) or None,

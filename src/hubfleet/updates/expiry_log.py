@@ -7,7 +7,7 @@ until the outcome is known and reported, and a restart in between repeats the re
 
 import asyncio
 import logging
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import partial
 
 import msgspec
@@ -17,7 +17,7 @@ from hubfleet.archive.history import History
 from hubfleet.context import PeerContext
 from hubfleet.errors import PrunedError, UnavailableError
 from hubfleet.ledger.change import MIN_ROUND_SECONDS
-from hubfleet.ledger.record import LOST_REASON, RoundNumber, parse_update_key
+from hubfleet.ledger.record import LOST_REASON, RoundNumber, UpdateKey, parse_update_key
 from hubfleet.ledger.replacement import REPLACED_REASON
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, collect_responses, get_time
@@ -202,13 +202,24 @@ class ExpiryLog:
         remote = {expiry.update_id: expiry for log, _ in replies.values() for expiry in log}
         return list((self._expiries | remote).values())
 
-    async def fetch_replaced_updates(self, round_number: int) -> tuple[list[str], list[int]]:
-        """Return the ids that the Replacement of round_number has rejected, and the members that did not answer."""
+    async def fetch_replaced_updates(
+        self, round_number: int, on_key: Callable[[UpdateKey], None] = lambda key: None
+    ) -> tuple[list[str], list[int]]:
+        """Return the ids that the Replacement of round_number has rejected, and the members that did not answer.
+
+        on_key receives their keys as the responses arrive.
+        """
         peer_ids, request = list(self._context.roster.by_id), ListReplacedUpdates(round_number)
-        fetch_ids = partial(self._history.call, request=request, response_type=list[str])
+        update_ids = set()
+
+        async def fetch_ids(peer_id: int) -> None:
+            for update_id in (await self._history.call(peer_id, request, list[str]))[0]:
+                if key := parse_update_key(update_id):
+                    update_ids.add(update_id)
+                    on_key(key)
+
         async with self._survey_lock:
             replies = await collect_responses(peer_ids, fetch_ids, MAX_CONCURRENT_REQUESTS)
-        update_ids = {item for log, _ in replies.values() for item in log if parse_update_key(item)}
         return sorted(update_ids), [peer_id for peer_id in peer_ids if peer_id not in replies]
 
     async def _serve_replaced_updates(

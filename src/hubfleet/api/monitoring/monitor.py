@@ -60,6 +60,7 @@ class FleetMonitor:
         if round_number < self._context.ledger.round:
             with suppress(HubfleetError):
                 child = await self._round_log.fetch_entry(round_number + 1)
+        await self._round_log.replaced_updates.refresh_keys(range(round_number, round_number + 1))
         return self._round_log.get_times(entry, child)
 
     async def fetch_sites(self, round_count: int) -> list[SiteView]:
@@ -67,12 +68,15 @@ class FleetMonitor:
         await self._peer.check_committed(0)
         round_log, latest_round = self._round_log, self._context.ledger.round
         entries = await round_log.fetch_entries(range(latest_round, 0, -1)[: round_count + 1])
+        await round_log.replaced_updates.refresh_keys(range(latest_round, 0, -1)[:round_count])
         observation = await self._observe_fleet()
         summarize = partial(round_log.summarize_sites, observation.ledger.roster, entries, round_count)
         return list_sites(observation, await self._context.disk.run(summarize))  # 2 ms of CPU for each round.
 
     async def fetch_overview(self) -> Overview:
         self._round_log.start_backfill()
+        recent_rounds = range(self._context.ledger.round, 0, -1)[:RECENT_ROUND_COUNT]
+        self._round_log.replaced_updates.start_surveys(recent_rounds, has_backoff=True)
         observation = await self._observe_fleet()
         entries = self._peer.components.vector_store.list_complete(VectorKind.UPDATE)
         return build_overview(

@@ -20,6 +20,7 @@ from hubfleet.consensus.messages import Condition
 from hubfleet.ledger.bitmap import decode_bitmap, list_bits
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import UpdateKey
+from hubfleet.ledger.replacement import REPLACED_REASON
 
 
 def build_overview(observation: Observation, round_log: RoundLog, held_keys: Iterable[UpdateKey]) -> Overview:
@@ -28,10 +29,14 @@ def build_overview(observation: Observation, round_log: RoundLog, held_keys: Ite
     sites_by_name = {member.name: member.site for member in ledger.roster.members}
     deferred_keys = _list_deferred_keys(observation, held_keys)
     recent_rounds, entries = observation.recent_rounds, round_log.list_entries(DEFAULT_SITE_ROUND_COUNT + 1)
+    reasons = []
+    for entry in reversed(recent_rounds):
+        reasons += [(item.update.key, item.reason) for item in entry.rejections]
+        reasons += [(key, REPLACED_REASON) for key in round_log.list_replaced_keys(entry)]
     rejections = [
-        UpdateIssue("rejected", member.name, member.site, item.update.base_round, item.reason)
-        for item in [item for entry in reversed(recent_rounds) for item in entry.rejections][:MAX_ISSUE_COUNT]
-        for member in [ledger.roster.all_by_id[item.update.peer]]
+        UpdateIssue("rejected", member.name, member.site, base_round, reason)
+        for (peer_id, base_round), reason in reasons[:MAX_ISSUE_COUNT]
+        if (member := ledger.roster.all_by_id.get(peer_id))
     ]
     return Overview(
         health=diagnose_fleet(observation),
@@ -44,7 +49,7 @@ def build_overview(observation: Observation, round_log: RoundLog, held_keys: Ite
         ),
         update_issues=_describe_deferrals(observation, deferred_keys[:MAX_ISSUE_COUNT]) + rejections,
         deferred_update_count=len(deferred_keys),
-        rejected_update_count=sum(entry.summary.rejected_update_count for entry in recent_rounds),
+        rejected_update_count=sum(map(round_log.count_rejections, recent_rounds)),
     )
 
 

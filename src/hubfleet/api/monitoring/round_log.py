@@ -6,10 +6,12 @@ from collections.abc import Sequence
 
 import msgspec
 
+from hubfleet.api.monitoring.replaced_updates import ReplacedUpdateSurveys
 from hubfleet.api.monitoring.statistics import RoundEntry, compute_site_statistics
 from hubfleet.api.monitoring.views import RoundSummary, RoundTimes, SiteStatistics
 from hubfleet.components import PeerComponents
 from hubfleet.errors import HubfleetError
+from hubfleet.ledger.record import UpdateKey
 from hubfleet.ledger.roster import Roster
 from hubfleet.ledger.round_report import RoundReport
 from hubfleet.runtime.tasks import get_time, run_concurrently
@@ -36,6 +38,7 @@ class RoundLog:
     def __init__(self, components: PeerComponents) -> None:
         self._components = components
         self._context = components.context
+        self.replaced_updates = ReplacedUpdateSurveys(components)
         self._entries: dict[int, RoundEntry] = {}
         self._round = components.context.ledger.round
         self._change_time = get_time()
@@ -60,32 +63,47 @@ class RoundLog:
 
     def list_summaries(self) -> list[RoundSummary]:
         return [
-            msgspec.structs.replace(entry.summary, times=self.get_times(entry, self._entries.get(number + 1)))
+            msgspec.structs.replace(
+                entry.summary,
+                rejected_update_count=self.count_rejections(entry),
+                times=self.get_times(entry, self._entries.get(number + 1)),
+            )
             if number > self._round - RECENT_ROUND_COUNT
             else entry.summary
             for number, entry in sorted(self._entries.items())
         ]
+
+    def list_replaced_keys(self, entry: RoundEntry) -> list[UpdateKey]:
+        return sorted(
+            self.replaced_updates.keys.get(entry.summary.round, set()).copy()
+        )  # Also called in a thread.
+
+    def count_rejections(self, entry: RoundEntry) -> int:
+        return entry.summary.rejected_update_count + len(self.list_replaced_keys(entry))
 
     def get_times(self, entry: RoundEntry, child: RoundEntry | None) -> RoundTimes:
         """child has the duration of entry's last phase. For the latest round, this peer has measured it."""
         seconds = self._components.follower.accept_seconds if entry.summary.round == self._round else None
         if child and (value := child.brief_report.parent_accept_milliseconds) is not None:
             seconds = value / 1000
-        return entry.compute_times(seconds)
+        return msgspec.structs.replace(
+            entry.compute_times(seconds), replaced_update_count=len(self.list_replaced_keys(entry))
+        )
 
     def summarize_sites(
         self, roster: Roster, entries: list[RoundEntry], round_count: int
     ) -> list[SiteStatistics]:
         """entries has the last round_count rounds, and the one before them, from which the WAN bytes count."""
         rounds, (key, results) = [entry.summary.round for entry in entries], self._site_statistics
-        if key != (rounds, round_count, roster.version):
-            earlier_round = max(rounds, default=0) - round_count
+        earlier_round = max(rounds, default=0) - round_count
+        window = [entry for entry in entries if entry.summary.round > earlier_round]
+        owners = [peer_id for entry in window for peer_id, _ in self.list_replaced_keys(entry)]
+        if key != (rounds, round_count, roster.version, len(owners)):
             is_complete = earlier_round <= 0 and rounds[:1] == [1]
             reports = (RoundReport.decode(entry.encoded_report) for entry in entries if not is_complete)
             earlier = next((report for report in reports if report.sites), RoundReport())
-            window = [entry for entry in entries if entry.summary.round > earlier_round]
-            results = compute_site_statistics(roster, window, earlier, roster.by_site)
-            self._site_statistics = (rounds, round_count, roster.version), results
+            results = compute_site_statistics(roster, window, earlier, roster.by_site, owners)
+            self._site_statistics = (rounds, round_count, roster.version, len(owners)), results
         return results
 
     async def fetch_entry(self, round_number: int) -> RoundEntry:

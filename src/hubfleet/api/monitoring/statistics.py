@@ -83,9 +83,13 @@ def compute_down_times(report: RoundReport, roster: Roster, absent_peers: int | 
 
 
 def compute_site_statistics(
-    roster: Roster, entries: Sequence[RoundEntry], earlier: RoundReport, sites: Iterable[str]
+    roster: Roster,
+    entries: Sequence[RoundEntry],
+    earlier: RoundReport,
+    sites: Iterable[str],
+    replaced_owners: Iterable[int] = (),
 ) -> list[SiteStatistics]:
-    """entries is ascending. The WAN bytes count from the totals of earlier."""
+    """entries is ascending. The WAN bytes count from the totals of earlier. See SiteStatistics for replaced_owners."""
     arrivals: dict[str, list[float]] = {site: [] for site in sorted(sites)}
     values: dict[str, defaultdict[str, list[float]]] = {site: defaultdict(list) for site in arrivals}
     latest, results = earlier.sites, []
@@ -101,9 +105,13 @@ def compute_site_statistics(
     # A round without updates, as in a pause, says nothing about a single site.
     active = [entry for entry in entries if entry.included_peers | entry.rejected_peers]
     electorates = [roster.get_electorate(entry.summary.round) for entry in active]
+    replaced_counts = Counter(replaced_owners)
     for site, seconds in arrivals.items():
         peers = make_bitmap(roster.by_site[site])
-        expected_count = max(1, sum((peers & electorate).bit_count() for electorate in electorates))
+        member_count = sum((peers & electorate).bit_count() for electorate in electorates)
+        expected_count = max(1, member_count)
+        rejected_count = sum((peers & entry.rejected_peers).bit_count() for entry in active)
+        replaced_count = sum(replaced_counts[peer_id] for peer_id in roster.by_site[site])
         first, last = earlier.sites.get(site, SiteReport()), latest.get(site, SiteReport())
         results.append(
             SiteStatistics(
@@ -112,7 +120,7 @@ def compute_site_statistics(
                 len(entries),
                 sum((peers & entry.included_peers).bit_count() for entry in active) / expected_count,
                 sum((peers & entry.late_peers).bit_count() for entry in active) / expected_count,
-                sum((peers & entry.rejected_peers).bit_count() for entry in active) / expected_count,
+                (rejected_count + replaced_count) / max(1, member_count + replaced_count),
                 statistics.median_high(seconds) if seconds else None,
                 max(seconds, default=None),
                 last_counts[site],

@@ -66,6 +66,8 @@ class RoundTimes(msgspec.Struct, frozen=True):
     """The sites that ended slowest_phase."""
     failed_sites: list[str] = []
     """Those of the coordinator or the hubs that the last failover replaced."""
+    replaced_update_count: int = 0
+    """The updates that the round's new model has rejected, among the members that have answered so far."""
 
 
 class RoundSummary(msgspec.Struct, frozen=True):
@@ -90,6 +92,7 @@ class SiteStatistics(msgspec.Struct, frozen=True):
     included_share: float
     late_share: float
     rejected_share: float
+    """Each update that a new model has rejected adds 1 to its numerator and its denominator."""
     median_arrival_seconds: float | None
     max_arrival_seconds: float | None
     """Both from the opening of a round."""
