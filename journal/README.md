@@ -539,6 +539,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A rounded update exceeded `--max-update-norm` after a switch to `exact`](rounded-update-after-a-switch-to-exact.md)
 - [A slow majority committed rounds faster than they left it](slow-majority.md)
 - [Few sources left a link with a long round trip idle](few-sources-at-a-long-round-trip.md)
+- [Four kinds of Flower app passed the check and trained another model](flower-rules-beyond-the-probe.md)
 - [No ping found a starved hub or relay](starved-peers.md)
 - [Release 0.5.0 on separate machines](streaming-on-4000-peers.md)
 - [Storing a round as a delta beside a checkpoint](checkpoints.md)

@@ -28,9 +28,7 @@ The child process patches Flower, and the adapter reads two private attributes. 
 
 ## Limits
 
-The probe is a test. It misses a rule that begins after its rounds or acts only on real values, and a config that the central `evaluate_fn` changes through a closure.
-Sampling is not reproduced: every box trains. Refusing `fraction_train < 1` would stop apps that the manual has always accepted.
-`test_app_beyond_the_probe_matches_flower_or_is_refused` shows these four, and is marked as expected to fail.
+The probe is a test. [What it misses](flower-rules-beyond-the-probe.md), and why no check can be complete, has its own entry.
 
 ## Cost
 

@@ -10,4 +10,5 @@
 
 - **What stays.** Sampling over 3 nodes with another library, such as NumPy, is refused with its error.
 - **Cost.** None.
-- **Test.** `test_box_trains_and_evaluates_whatever_the_strategy_samples`.
+- **Later.** Sampling for training is now [refused on purpose](flower-rules-beyond-the-probe.md), with its own reason. Sampling for evaluation stays accepted.
+- **Test.** `test_box_trains_and_evaluates_if_the_strategy_trains_all_nodes_of_the_probe`.
