@@ -6,7 +6,7 @@
   in a reference cycle with its error. And only the count of payloads in progress was bounded, at 1,024.
 
 ## Disk: admission at the offer
-An offer states the size of its shard, estimated while the batch is still being encoded. The hub admits it if it fits the free space beyond the voting space and three vectors.
+An offer states the size of its shard, estimated while the batch is still being encoded. The hub admits it if it fits the free space beyond the voting space and four vectors.
 
 | problem | rule |
 | --- | --- |

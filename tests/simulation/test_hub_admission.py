@@ -6,6 +6,8 @@ import contextlib
 import msgspec
 import pytest
 
+from hubfleet.aggregation.transfer import Transfers
+from hubfleet.aggregation.vector_store import VectorKind
 from hubfleet.archive.space import compute_round_bytes
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.roster import Settings
@@ -109,6 +111,29 @@ def test_backlog_drains_after_a_third_of_the_peers_restart_during_its_upload(mon
             host.start()
 
         wait_for_inclusion(simulation, 120.0)
+
+
+def test_repeated_request_keeps_a_shard_on_a_full_hub(monkeypatch):
+    """A sender repeats a request whose connection has closed before the response."""
+    serve_blocks, stored_sizes = Transfers._serve_blocks, []
+
+    async def serve_twice(transfers, sender, request, payload):
+        reply = await serve_blocks(transfers, sender, request, payload)
+        if request.kind == VectorKind.SHARD and len(payload) and not stored_sizes:
+            host, entries = simulation.hosts[transfers._context.peer_id], transfers._vector_store.entries
+            stored_sizes.append(sum(entry.stored_bytes for entry in entries.values() if entry.is_shard))
+            host.set_disk_capacity(host.disk.files.count_used_bytes())
+            with contextlib.suppress(OSError):
+                await serve_blocks(transfers, sender, request, payload)
+            host.set_disk_capacity(None)
+            stored_sizes.append(sum(entry.stored_bytes for entry in entries.values() if entry.is_shard))
+        return reply
+
+    monkeypatch.setattr(Transfers, "_serve_blocks", serve_twice)
+    with Simulation(create_config(create_sites(2, 2, 2))) as simulation:
+        run_to_round(simulation, 1)
+
+    assert stored_sizes[1] == stored_sizes[0] > 0
 
 
 def test_hub_whose_disk_is_too_small_for_an_ordinary_round_is_replaced(excluded_peers):

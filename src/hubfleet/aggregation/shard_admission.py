@@ -26,8 +26,9 @@ from hubfleet.runtime.tasks import collect_responses, get_time
 from hubfleet.transport.channel import Message
 from hubfleet.transport.messenger import Reply
 
-SPARE_VECTOR_COUNT = 3
-"""The space that shards leave for this peer's own update, and for the inputs that it relays."""
+SPARE_VECTOR_COUNT = 4
+"""The space that shards leave: for this peer's own update, for an update and a batch that it relays, and for the next
+own update, which VectorStore.write requires to be free after each shard."""
 MEASUREMENT_HEARTBEATS = 0.25
 FIRST_RETRY_HEARTBEATS = 0.25
 

@@ -375,8 +375,9 @@ class VectorStore:
             if entry.state == EntryState.EMPTY:
                 disk.create(entry.path)
                 entry.state = EntryState.PARTIAL
-            size = entry.chunk_layout.get_size(blocks)
-            check_voting_space(self._context, size + own_bytes)
+            # A repeated request needs no space, and its failure would remove blocks that are confirmed.
+            if any(index not in entry.digests or index in entry.buffers for index in blocks):
+                check_voting_space(self._context, entry.chunk_layout.get_size(blocks) + own_bytes)
             self._files.write_blocks(entry, blocks, parts, digests)
             if is_own_update and entry.has_all_chunks:
                 sync_update()
