@@ -7,13 +7,15 @@ from collections import defaultdict
 
 from promise_check.clients import RETRY_CODES, Clients, wait_until
 from promise_check.dtypes import INITIAL_TENSORS, list_tensor_errors, load_weights, measure_rounding
-from promise_check.rounding import RoundingSeries, compute_rms
+from promise_check.record import get_update_key
+from promise_check.rounding import RoundingSeries, compute_rms, list_block_violations
 from promise_check.running_variance import STATISTIC_NAME, list_statistic_errors
 from promise_check.workload import (
     Weights,
     apply_server_step,
     compute_changes,
     compute_formula_error,
+    create_delta,
     create_initial_weights,
     hash_weights,
 )
@@ -75,6 +77,9 @@ class Auditor:
             else:
                 self.clients.replacement_round = number
                 self._rounding_series.clear()
+            rounding_fields = await asyncio.to_thread(
+                self._check_rounded_tensors, records[0], models, changes
+            )
             for record in records:
                 self.recorder.append("round", **record)
             self.recorder.append(
@@ -83,7 +88,7 @@ class Auditor:
                 model_hash=hashlib.sha256(content).hexdigest(),
                 weights_hash=hash_weights(models[number]),
                 formula_error=compute_formula_error(records[0], models, changes),
-                **self._check_rounded_tensors(records[0], models, changes),
+                **rounding_fields,
                 tensor_errors=list_tensor_errors(records[0], previous_tensors, extra_tensors),
                 rounding=measure_rounding(records[0], previous_tensors, extra_tensors),
                 statistic_errors=statistic_errors,
@@ -112,6 +117,13 @@ class Auditor:
                 FLOAT32_ERROR * compute_rms(expected),
             )
             messages = self._rounding_series[name].list_violations(errors, changes[name], bound, dtype_error)
+            if self.clients.settings.checks_blocks:
+                count = self.clients.parameter_counts[record["round"]]
+                deltas = {
+                    update["update_id"]: create_delta(count, *get_update_key(update))[name]
+                    for update in record["updates"]
+                }
+                messages += list_block_violations(errors, deltas, bound)
             violations += [f"{name} {message}" for message in messages]
             ratios.append(bound / (compute_rms(changes[name]) or 1))
         return {"rounding_violations": violations, "bound_over_change": max(ratios, default=0)}

@@ -21,6 +21,7 @@ from promise_check.feature_scenarios import (
     recovery,
     restores,
     site_figures,
+    streams,
     sums,
     trainers,
     updates,
@@ -123,6 +124,24 @@ SCENARIOS = {
         sums.run_sum_outages,
         create_sum_settings((6, 2, *[1] * 13), 600_000, has_own_disks=True, inclusion_limit=90),
     ),
+    **{
+        f"stream_{fault_name}_{name}": (
+            partial(streams.run_stream_faults, apply_fault=apply_fault),
+            Settings(
+                streams.SITE_SIZES,
+                streams.PARAMETER_COUNTS[name],
+                round_period=3,
+                collect_timeout=15,
+                precision=name,
+                checks_blocks=True,
+                has_own_disks=fault_name == "hung_disks",
+                disk_mib=4000,
+                inclusion_limit=90 if fault_name == "hung_disks" else 60,
+            ),
+        )
+        for fault_name, apply_fault in streams.FAULTS.items()
+        for name in precision.PRECISIONS
+    },
     "sum_io_errors": (sums.run_io_errors, create_sum_settings((6, 5, 1, 1, 1))),
     "fleet_io_errors": (sums.run_fleet_io_errors, create_sum_settings((5, 1, 1), 300_000)),
     "close_rule": (close_rule.run_stragglers, Settings((6, 5, 4, 3, 2, 1), collect_timeout=30)),

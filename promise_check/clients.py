@@ -63,6 +63,7 @@ class Clients:
         self.override_sample_count: Callable[[str, int], int | None] = lambda peer, base_round: None
         self.lateness: dict[str, int] = {}  # By peer: the rounds by which its updates' base rounds lag.
         self.training_times: dict[str, float] = {}  # By peer: the seconds before each submission.
+        self.max_base_round = math.inf  # No update for a later base round is sent yet.
         self.statistics: dict[int, np.ndarray] = {}  # By round. Filled by the auditor.
         self.parameter_counts: dict[int, int] = {}  # By round. Filled by the auditor.
         self.replacement_round = 0  # The latest round of `model set`. Set by the auditor.
@@ -172,7 +173,7 @@ class Clients:
                 update_id for update_id in unsettled_ids if not self.is_settled(update_id, number)
             ]
             number -= self.lateness.get(peer, 0)
-            if number <= base_round or len(unsettled_ids) >= MAX_UNSETTLED_COUNT:
+            if not base_round < number <= self.max_base_round or len(unsettled_ids) >= MAX_UNSETTLED_COUNT:
                 continue
             if self.settings.has_statistic and number not in self.statistics:
                 continue

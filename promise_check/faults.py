@@ -15,10 +15,9 @@ import psutil
 
 from promise_check.clients import wait_until
 from promise_check.fleet import Fleet, ScenarioError, require_condition
-from promise_check.liveness import BLACK_HOLE_FAULT
+from promise_check.liveness import BLACK_HOLE_FAULT, HUNG_DISK_FAULT
 from promise_check.network import LARGE_PACKET_MATCH, run_program
 
-DISK_BYTES = 700 << 20
 READ_CALLS, WRITE_CALLS, SYNC_CALLS = "pread64", "pwritev,pwritev2", "fsync,fdatasync"
 FENCE_WARNING = b'"message": "fenced: '
 
@@ -181,7 +180,7 @@ async def start_fenced_peers(fleet: Fleet, peers: list[str], fenced_peers: list[
 def mount_disk(fleet: Fleet, peer: str) -> None:
     """Move the unused `data/` of `peer` to a file system of its own."""
     image, data_directory = fleet.get_peer_directory(peer) / "disk.img", fleet.get_data_directory(peer)
-    run_program("truncate", "--size", DISK_BYTES, image)
+    run_program("truncate", "--size", fleet.settings.disk_mib << 20, image)
     run_program("mkfs.ext4", "-q", "-m", "0", "-d", data_directory, image)
     run_program("mount", "-o", "loop,noatime", image, data_directory)
 
@@ -206,7 +205,7 @@ async def fail_disks(fleet: Fleet, peers: list[str], mode: str) -> AsyncIterator
         with fleet.change_conditions(f"{mode} disks", peers):
             for directory in directories:
                 # The second program of "fill" takes the blocks that the first one leaves.
-                fill = f"fallocate --length {DISK_BYTES} ballast; cat /dev/zero > ballast-tail"
+                fill = f"fallocate --length {fleet.settings.disk_mib << 20} ballast; cat /dev/zero > ballast-tail"
                 script = "fsfreeze --freeze ." if mode == "hang" else fill
                 await asyncio.to_thread(
                     subprocess.run, ["sh", "-c", script], cwd=directory, capture_output=True
@@ -218,6 +217,23 @@ async def fail_disks(fleet: Fleet, peers: list[str], mode: str) -> AsyncIterator
         for directory in directories:
             script = "fsfreeze --unfreeze ." if mode == "hang" else "rm ballast ballast-tail"
             subprocess.run(["sh", "-c", script], cwd=directory)
+
+
+@contextlib.asynccontextmanager
+async def hang_disks(fleet: Fleet, peers: list[str]) -> AsyncIterator[None]:
+    """Make the writes of `peers` hang. Unlike `fail_disks`, do not wait until the peers notice it."""
+    directories = list(map(fleet.get_data_directory, peers))
+    require_condition(all(path.is_mount() for path in directories), f"not all of {peers} have their own disk")
+    fleet.impaired.update(peers)
+    try:
+        with fleet.change_conditions(HUNG_DISK_FAULT, peers):
+            freezes = (asyncio.to_thread(run_program, "fsfreeze", "--freeze", path) for path in directories)
+            errors = list(filter(None, await asyncio.gather(*freezes, return_exceptions=True)))
+        require_condition(not errors, f"fsfreeze failed: {errors}")
+        yield
+    finally:
+        for directory in directories:
+            subprocess.run(["fsfreeze", "--unfreeze", directory])
 
 
 def set_free_space(fleet: Fleet, peers: list[str], free_mib: int) -> None:

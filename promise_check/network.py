@@ -91,6 +91,20 @@ class Network:
         )
         return {key: int(size) - TCP_IP_HEADER_BYTES * int(packet_count) for packet_count, size, key in rules}
 
+    def add_pair_counters(self) -> None:
+        commands = """add table ip pairs
+            add set ip pairs flows {type ipv4_addr . ipv4_addr; flags dynamic; size 65535;}
+            add chain ip pairs links {type filter hook forward priority 20;}
+            add rule ip pairs links add @flows {ip saddr . ip daddr counter}\n"""
+        run_program("nft", "-f", "-", input_text=commands)
+
+    def read_pair_counters(self) -> Counter[tuple[str, str]]:
+        """Return the bytes of the IP packets that were forwarded, by the sending and the receiving host."""
+        hosts = {address: name for name, address in self.addresses.items()}
+        output = run_program("nft", "list set ip pairs flows")
+        flows = re.findall(r"([\d.]+) \. ([\d.]+) counter packets \d+ bytes (\d+)", output)
+        return Counter({(hosts[source], hosts[target]): int(size) for source, target, size in flows})
+
     def read_received_bytes(self, host: str) -> Counter[str]:
         """Return the bytes that the open connections of `host` have received, by the remote host."""
         hosts, counts = {address: name for name, address in self.addresses.items()}, Counter()
@@ -132,8 +146,19 @@ class Network:
                 commands += f"\nfilter add dev {device} parent 1: protocol ip u32 match ip {field} {address} flowid 1:2"
             run_program(*prefix, "tc", "-batch", "-", input_text=commands)
 
+    def add_uplink_limit(self, host: str, rate_kbit: int, queue_bytes: int) -> None:
+        """Shape what `host` sends to all other hosts. The traffic of the clients is exempt."""
+        router_address = self.addresses[host].removesuffix("2") + "1"
+        commands = f"""qdisc add dev eth0 root handle 1: htb default 1
+            class add dev eth0 parent 1: classid 1:1 htb rate {rate_kbit}kbit
+            class add dev eth0 parent 1: classid 1:2 htb rate 1gbit
+            qdisc add dev eth0 parent 1:1 bfifo limit {queue_bytes}
+            filter add dev eth0 parent 1: protocol ip u32 match ip dst {router_address} flowid 1:2"""
+        run_program(*self.get_command_prefix(host), "tc", "-batch", "-", input_text=commands)
+        run_program(*self.get_command_prefix(host), "ip", "link", "set", "eth0", "gso_max_segs", 8)
+
     def change_uplink_rate(self, host: str, rate_kbit: int) -> None:
-        """Change one direction of a link that `limit_rate` has shaped."""
+        """Change one direction of a link that `limit_rate` or `add_uplink_limit` has shaped."""
         command = f"tc class change dev eth0 parent 1: classid 1:1 htb rate {rate_kbit}kbit"
         run_program(*self.get_command_prefix(host), *command.split())
 

@@ -12,6 +12,10 @@ SAMPLING_FACTOR = 1.1
 MAX_BIAS_STANDARD_ERRORS = 6
 MAX_BOUND_OVER_CHANGE = 0.5
 """In an ordinary round."""
+BLOCK_VALUE_COUNT = 1 << 15
+MAX_BLOCK_STANDARD_ERRORS = 7
+"""Higher than MAX_BIAS_STANDARD_ERRORS, since a run tests up to a million pairs of a block and an update."""
+MAX_BLOCK_ERROR_RATIO = 1.25
 COMPACT_NORM_SHARE = 0.8
 """The part of max_update_norm to which an update is scaled. The rest is left for the rounding errors."""
 
@@ -41,6 +45,30 @@ def list_rounding_violations(
         for name, direction in (("upwards", 1.0), ("along its change", change)):
             if abs(bias := compute_bias(errors, direction)) > MAX_BIAS_STANDARD_ERRORS:
                 yield f"has a bias of {bias:.1f} standard errors {name}"
+
+
+def list_block_violations(errors: np.ndarray, deltas: dict[str, np.ndarray], error_bound: float) -> list[str]:
+    """Find a wrong weight of one of `deltas`, or a foreign term, that is confined to a part of a tensor.
+
+    The values of each delta must have one distribution, so that `error_bound` applies to every block.
+    """
+    starts = np.arange(0, max(1, errors.size - BLOCK_VALUE_COUNT + 1), BLOCK_VALUE_COUNT)
+    errors = errors.ravel()
+    rms = np.sqrt(np.add.reduceat(np.square(errors), starts) / np.diff(starts, append=errors.size))
+    violations = []
+    if not rms.max() <= MAX_BLOCK_ERROR_RATIO * error_bound:
+        start = starts[rms.argmax()]
+        violations.append(f"has an RMS error of {rms.max():.3g} from value {start}, bound {error_bound:.3g}")
+    for update_id, delta in deltas.items():
+        terms = errors * delta.ravel()
+        deviations = np.sqrt(np.add.reduceat(np.square(terms), starts))
+        biases = np.abs(np.add.reduceat(terms, starts)) / np.where(deviations, deviations, math.inf)
+        if biases.max() > MAX_BLOCK_STANDARD_ERRORS:
+            start = starts[biases.argmax()]
+            violations.append(
+                f"has a bias of {biases.max():.1f} standard errors along {update_id} from value {start}"
+            )
+    return violations
 
 
 class RoundingSeries:

@@ -15,6 +15,7 @@ class Settings:
     heartbeat_interval: float = 2
     has_trainers: bool = False  # Every second peer runs `--trainer` instead of an HTTP client.
     has_own_disks: bool = False  # Each `data/` is an ext4 mount that can be frozen or filled.
+    disk_mib: int = 700  # Of each such mount.
     starts_on_old_release: bool = False
     init_age_hours: int = 0  # `hubfleet init` runs under `faketime`, this long ago.
     has_recovery: bool = False  # Each update names its `base_record_hash`, as it must after a recovery.
@@ -23,6 +24,7 @@ class Settings:
     is_observed: bool = False  # Updates have a metric, and an `Observer` watches each peer.
     extra_tensors: tuple[str, ...] = ()  # Keys of `dtypes.INITIAL_TENSORS`, beside the float32 tensors.
     precision: str = "exact"  # At the start.
+    checks_blocks: bool = False  # `precision` also checks each block of a rounded tensor.
     has_controls: bool = False  # The operator pins, replaces the model, pauses and changes settings.
     has_eight_bit_batches: bool = False  # The inventory of the old release has `batch_bits` 8.
     nat_sites: tuple[str, ...] = ()  # They are `outbound_only`, behind a NAT that drops idle flows.
