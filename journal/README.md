@@ -543,6 +543,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Four kinds of Flower app passed the check and trained another model](flower-rules-beyond-the-probe.md)
 - [No ping found a starved hub or relay](starved-peers.md)
 - [Release 0.5.0 on separate machines](streaming-on-4000-peers.md)
+- [Runs of chunks in a small model](runs-of-chunks.md)
 - [Storing a round as a delta beside a checkpoint](checkpoints.md)
 - [Streaming a batch by chunk](streaming-by-chunk.md)
 - [The chunk format](chunk-format.md)

@@ -1,21 +1,37 @@
 """Computes a round's model as its delta arrives: each chunk is decoded, checked, added to the parent and hashed."""
 
 import hashlib
+from collections.abc import Iterator
 from functools import partial
 
 from hubfleet.codec.addition import ModelAdder, WrongModelError
 from hubfleet.codec.checksum import Checksum, ChecksumCalculator
-from hubfleet.codec.chunks import ChunkCodec
+from hubfleet.codec.chunks import ChunkCodec, Piece
 from hubfleet.context import PeerContext
 from hubfleet.dissemination.model_buffer import ModelBuffer
 from hubfleet.dissemination.target import Target
-from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.record import USUAL_CHUNK_BYTES, ModelManifest, compute_chunk_size
 from hubfleet.overlay.plan import CandidateResult
 from hubfleet.runtime.buffers import compute_digest
 from hubfleet.runtime.tasks import Signal, run_concurrently
 from hubfleet.store.deltas import is_small_delta
 from hubfleet.store.round_store import RoundStore
+
+MAX_RUN_BYTES = 2**20
+"""Of the consecutive chunks that pass each step together, since a step has a fixed cost. They fit the L2 cache."""
+
+
+def _iterate_runs(chunks: int, max_count: int) -> Iterator[range]:
+    """Yield the indices in the bitmap chunks in ascending order, as runs of up to max_count consecutive ones."""
+    while chunks:
+        start = (chunks & -chunks).bit_length() - 1
+        stop = start + min(max_count, _count_trailing_ones(chunks >> start))
+        yield range(start, stop)
+        chunks = chunks >> stop << stop
+
+
+def _count_trailing_ones(bitmap: int) -> int:
+    return (bitmap ^ bitmap + 1).bit_length() - 1
 
 
 class ManifestHasher:
@@ -71,25 +87,37 @@ class ModelBuilder:
         self._hasher = ManifestHasher(model, chunk_size)
 
     def add_chunks(self, delta: ModelBuffer, chunks: int) -> None:
-        for index in list_bits(chunks):
-            offset, data = index * self._codec.chunk_size, delta.get_chunk(index)
-            try:
-                values = self._codec.decode(index, data)
-                if self._checksum and self._calculator.find_wrong_offsets(self._checksum, offset, values):
-                    self.wrong_chunks |= 1 << index
-                if len(data):
-                    self._adder.add_range(offset, values)
-            except ValueError:
-                self.wrong_chunks, self.is_complete = self.wrong_chunks | 1 << index, False
-            self._added_chunks |= 1 << index
+        chunk_size = self._codec.chunk_size
+        for run in _iterate_runs(chunks, max(1, MAX_RUN_BYTES // chunk_size)):
+            pieces = [self._decode_chunk(delta, index) for index in run]
+            if checksum := self._checksum:
+                for offset in self._calculator.find_wrong_offsets(checksum, run.start * chunk_size, pieces):
+                    self.wrong_chunks |= 1 << offset // chunk_size
+            for index, piece in zip(run, pieces, strict=True):
+                try:
+                    if len(piece.raw_values):
+                        self._adder.add_range(piece.extent.start, piece.raw_values)
+                except ValueError:
+                    self._reject_chunk(index)
+                self._added_chunks |= 1 << index
             self._hash_added_prefix()
+
+    def _decode_chunk(self, delta: ModelBuffer, index: int) -> Piece:
+        """Return the values of a chunk as one piece, which is all-zero if the chunk is empty or corrupt."""
+        offset, data = index * self._codec.chunk_size, delta.get_chunk(index)
+        extent = range(offset, min(offset + self._codec.chunk_size, self._codec.layout.vector_size))
+        try:
+            return Piece(extent, self._codec.decode(index, data) if len(data) else b"")
+        except ValueError:
+            self._reject_chunk(index)
+            return Piece(extent)
+
+    def _reject_chunk(self, index: int) -> None:
+        self.wrong_chunks, self.is_complete = self.wrong_chunks | 1 << index, False
 
     def _hash_added_prefix(self) -> None:
         """The last chunk then leaves little to hash, if the chunks arrive in order. Ties are restored last."""
-        layout, prefix_count = (
-            self._codec.layout,
-            (self._added_chunks ^ self._added_chunks + 1).bit_length() - 1,
-        )
+        layout, prefix_count = self._codec.layout, _count_trailing_ones(self._added_chunks)
         if not layout.ties:
             self._hasher.hash_prefix(layout.find_first_model_offset(prefix_count * self._codec.chunk_size))
 

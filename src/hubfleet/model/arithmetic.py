@@ -114,10 +114,9 @@ def round_to_float32(total: Array, output: Array) -> None:
 
 
 def subtract_floats(values: Array, base: Array, output: Array) -> None:
-    """Store values - base in output, computed in the wider of the dtypes of values and output."""
+    """Store values - base in output, in the wider of the dtypes of values and output. The caller sets np.errstate."""
     dtype = np.float64 if max(values.itemsize, output.itemsize) > 4 else np.float32
-    with np.errstate(over="ignore", invalid="ignore"):
-        np.subtract(values, base, out=output, dtype=dtype)
+    np.subtract(values, base, out=output, dtype=dtype)
 
 
 def add_values(base: Array, delta: Array, output: Array, round_number: int, first_index: int) -> None:

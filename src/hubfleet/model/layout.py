@@ -197,6 +197,7 @@ class Layout:
         """Return the vector weights - model, in output if given. Raises InvalidUpdateError."""
         return self.subtract_tensors(weights, self.decode_weights(model), output)
 
+    @np.errstate(over="ignore", invalid="ignore")
     def subtract_tensors(
         self,
         weights: Mapping[str, Array],
