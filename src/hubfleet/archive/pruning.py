@@ -162,11 +162,13 @@ class Pruner:
 
     def _is_expired(self, round_number: int) -> bool:
         """A slow peer may finish its download, or rounds could expire faster than it catches up (promise P4)."""
+        server = self._disseminator.server
         return (
             round_number < min(self._disseminator.held_round, self._store.get_published_round())
             and self._store.has_model_files(round_number)
             and self._context.ledger.is_pruned(round_number)
-            and not self._disseminator.server.is_being_served(round_number)
+            # A damaged copy serves no reader.
+            and not (self._store.list_models(round_number) and server.is_being_served(round_number))
         )
 
     async def _remove_expired_models(self) -> None:
