@@ -43,6 +43,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Flapping sites were elected as hubs again and again](flapping-hubs.md)
 - [Live hubs were replaced](live-hubs-replaced.md)
 - [One slow box in each dialable site left a single hub](slow-boxes-left-one-hub.md)
+- [Peers with failed disks won the election against peers with slow links](failed-disks-won-the-election.md)
 - [Rounds under faults, and the coordinator's cost](rounds-under-faults.md)
 - [Grey failures on 400 peers](grey-failures.md)
 - [Hub election](hub-election.md)
@@ -529,6 +530,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 
 - [8-bit batches](eight-bit-batches.md)
 - [`error_bounds` understated a tensor with one changed value](errors-of-few-values.md)
+- [A damaged model was kept for readers that it could not serve](damaged-model-kept-for-readers.md)
 - [A fifth fewer bytes at the same error](subtractive-dither.md)
 - [A full hub lost shards that it had admitted](admitted-shards-found-no-space.md)
 - [A hub verifies rounded shards in memory, on its event loop](shards-in-memory.md)

@@ -92,6 +92,7 @@ class PeerComponents:
             context,
             links,
             can_lead=self._can_lead,
+            has_storage_error=lambda: state.storage_error is not None,
             has_slow_uplink=transfers.has_slow_uplink,
             is_starved=lambda: detector.is_starved,
         )
@@ -193,4 +194,4 @@ class PeerComponents:
     def _can_lead(self) -> bool:
         """A peer that is several rounds behind needs its link for the catch-up."""
         is_behind = self.disseminator.held_round < self.context.ledger.round - 1
-        return not (self.state.fence or self.state.storage_error or self.context.is_suspended or is_behind)
+        return not (self.state.fence or self.context.is_suspended or is_behind)

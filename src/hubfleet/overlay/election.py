@@ -43,6 +43,7 @@ class Status(enum.IntEnum):
     UNREACHABLE = 5  # A peer of another site has failed to connect to it.
     INELIGIBLE = 6  # It cannot lead, or a neighbour in its site has the status SLOW_LINK.
     SLOW_LINK = 7  # It has measured that its site's link is too slow for a hub.
+    FAILED_DISK = 8  # It cannot write, so it cannot lead at all, which a peer of a slow site can.
 
 
 class Descriptor(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -255,7 +256,7 @@ class Election:
         penalized = {
             peer_id: status
             for peer_id, status in statuses.items()
-            if status >= Status.INELIGIBLE and self._get_site(peer_id) in sites
+            if Status.INELIGIBLE <= status <= Status.SLOW_LINK and self._get_site(peer_id) in sites
         }
         neighbours = {peer_id: status for peer_id, status in penalized.items() if status < Status.SLOW_LINK}
         return neighbours if passed or len({*chosen, *neighbours}) >= self.roster.hub_count else penalized
@@ -266,7 +267,9 @@ class Election:
         dialable = {peer_id: status for peer_id, status in statuses.items() if not is_excluded(peer_id)}
         # SLOW_LINK hides whether a peer can lead.
         unable = {Status.INELIGIBLE} if self.is_filtered else {Status.INELIGIBLE, Status.SLOW_LINK}
-        has_leader = set(dialable.values()) - unable or not all(map(is_excluded, chosen))
+        has_leader = set(dialable.values()) - unable - {Status.FAILED_DISK} or not all(
+            map(is_excluded, chosen)
+        )
         return dialable if has_leader else statuses
 
     def _get_statuses(self, peer_ids: Sequence[int]) -> dict[int, Status]:

@@ -33,12 +33,14 @@ class Elevator:
         links: Links,
         *,
         can_lead: Callable[[], bool],
+        has_storage_error: Callable[[], bool],
         has_slow_uplink: Callable[[], bool],
         is_starved: Callable[[], bool],
     ) -> None:
         self.changed = Signal()
         self.outages = OutageHistory()
         self._can_lead = can_lead
+        self._has_storage_error = has_storage_error
         self._has_slow_uplink = has_slow_uplink
         self._is_starved = is_starved
         self._penalties: dict[int, int] = {}
@@ -141,6 +143,8 @@ class Elevator:
         return (caches[max(caches)].sender for caches in self._caches.values() if caches)
 
     def _get_status(self) -> Status:
+        if self._has_storage_error():
+            return Status.FAILED_DISK
         if self._has_slow_link():
             return Status.SLOW_LINK
         if self.is_site_slow() or not self._can_lead():

@@ -238,6 +238,13 @@ def test_ineligible_peers_are_elected_when_there_is_no_other():
     assert len(overlay.elect_hubs()) == 2
 
 
+def test_peers_with_slow_links_are_elected_before_those_with_failed_disks():
+    overlay = Overlay(create_roster(2, 2, 2, hub_count=2))
+    overlay.statuses.update(dict.fromkeys(range(6), Status.FAILED_DISK))
+    overlay.statuses.update(dict.fromkeys((1, 4), Status.SLOW_LINK))
+    assert set(overlay.elect_hubs()) == {1, 4}
+
+
 def test_dead_hub_expires_although_every_cache_repeats_it():
     overlay = Overlay(create_roster(*[4] * 10, hub_count=3))
     dead_hub, *live_hubs = overlay.elect_hubs()
