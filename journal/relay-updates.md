@@ -18,6 +18,17 @@ It verified 8 updates and up to 8 batches on one thread, and each other relay 8 
 A relay copies its own update to the next relay in the tree's order, as the root always did, and only the last relay to its parent. Up to 73 boxes, no peer has more than 9 inputs, where the root had 16.
 The number of copies and roundings and the depth are the same. Sites of up to 17 boxes have one relay below the root, and are unchanged. The parent stays among the likely replicas, so a search finds the copies of earlier versions.
 
+## Gain
+**Real processes** on 10 cores of an overloaded machine, 80 MB, `compact`, the fleet of `experiments/relay_fleet.py 1x66@500,2x2@500 --hub-count 2`. Three alternating runs, each the mean of three rounds.
+The peers verify every sum against the updates' checksums, and no external checker ran.
+
+| | before | after |
+| --- | --- | --- |
+| the root's CPU until the announcement, s | 3.03, 2.74, 2.68 | 2.04, 2.01, 2.07 |
+| the close, s | 10.75, 7.35, 10.65 | 8.33, 8.97, 7.74 |
+
+The root's CPU falls by 28%, to about that of another relay. The close is within the noise: here all boxes share saturated cores, so their total sets it, and that is unchanged.
+
 ## Other options
 | option | why not |
 | --- | --- |

@@ -21,6 +21,16 @@ A peer that has missed no round waits only for its quorum read. Batches of updat
 
 **The cost:** those updates reach the hubs later by the rest of the catch-up, which can be one more round. Their owners train again only afterwards.
 
+## Gain
+**Real processes**, 21 peers on 5 cores of an overloaded machine, 80 MB, `compact`. A site of 9 is killed while its batch uploads, and returns two rounds later. Three alternating runs, with no external checker.
+
+| until the site holds the second missed round | before | after |
+| --- | --- | --- |
+| CPU of its busiest box, s | 2.2, 1.7, 2.1 | 1.3, 1.3, 1.5 |
+| time of its last box, s | 11.9, 7.2, 7.9 | 7.3, 7.1, 7.3 |
+
+The time is within the noise, since the first run had more load from other programs. Separate machines have not run this change.
+
 ## Not done
 A box needs 2.1 s of CPU without any sum: 1.0 s until the first delta, and 0.7 s to rebuild its chain and add that delta. On the slowest machines, with 4 boxes per core, the boxes without a sum also needed 17 to 21 s, so this change alone may not reach 20 s.
 
