@@ -27,6 +27,7 @@ def test_committed_round_gets_a_third_request_behind_an_upload(
     context = Mock(roster=roster, settings=roster.settings, member=roster.by_id[1], peer_id=1)
     context.ledger.round, context.rng = int(is_committed), random.Random(0)
     context.messenger.is_sending_to.return_value = is_uploading
+    context.transfer_engine.get_downlink.return_value = Pacer(initial_window_bytes=1)
     context.tasks.spawn.side_effect = lambda request: request.close()
     model = ModelManifest.from_chunk_digests(8, 1, (compute_digest(b"0"),) * 8)
     target = Target(1, model, hubs=(0,), live_peers=roster.bitmap, model=None, parent=None)
