@@ -540,6 +540,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A replica kept copying an update after its owner had returned](further-copy-after-a-pause.md)
 - [A round closes without its last percent](last-percent.md)
 - [A rounded update exceeded `--max-update-norm` after a switch to `exact`](rounded-update-after-a-switch-to-exact.md)
+- [A site missed the candidate's heartbeat after a change of its parent](new-parent-in-the-heartbeat-tree.md)
 - [A slow majority committed rounds faster than they left it](slow-majority.md)
 - [Few sources left a link with a long round trip idle](few-sources-at-a-long-round-trip.md)
 - [Four kinds of Flower app passed the check and trained another model](flower-rules-beyond-the-probe.md)

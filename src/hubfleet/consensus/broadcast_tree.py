@@ -23,7 +23,7 @@ LAZY_BROADCAST_HEARTBEATS = 0.3
 
 
 class Graft(Message, frozen=True):
-    """The sender has lost the link to its parent, so it needs the next heartbeat at once."""
+    """The sender has lost or changed its parent, so it needs the next heartbeat at once."""
 
     is_coalescible = True
 
@@ -79,6 +79,8 @@ class BroadcastTree:
     def forward_heartbeat(self, parent: Channel | None, heartbeat: Heartbeat, is_routine: bool) -> None:
         """Forward a heartbeat that arrived on parent. If is_routine, the next response waits for the children."""
         is_flood = heartbeat.is_stepping_down or parent is not self.parent
+        if parent and self.parent not in (None, parent) and not is_routine:
+            parent.send(Graft())  # It may have a heartbeat from this peer, and no response need follow.
         self._awaited_children = self._children if is_routine else set()
         self._child_wait_end_time = get_time() + CHILD_WAIT_HEARTBEATS * self._context.heartbeat_interval
         self._children = set()
