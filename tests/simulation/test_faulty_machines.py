@@ -4,6 +4,7 @@ import asyncio
 import errno
 import io
 import re
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -94,8 +95,12 @@ def test_parent_that_changes_in_the_memory_of_the_coordinator_is_not_built_on():
     assert (len(view.updates), list_accused(timeline)) == (12, [host.name])
 
 
+@mock.patch("hubfleet.coordinator.arrivals.STRAGGLER_SHARE", 0.0)
 def measure_round_with_faulty_hub(seed, role, inject_fault):
-    """Return the duration of the round, and the number of other peers' updates in it."""
+    """Return the duration of the round, and the number of other peers' updates in it.
+
+    The round waits for every trainer, since a fleet of 20 may otherwise close without its slowest, fault or not.
+    """
     sites, settings = create_sites(*[2] * 10), Settings(round_period=60.0, collect_timeout=60.0, hub_count=6)
     with Simulation(FleetConfig(sites, settings, 20.0, 0.0), seed) as simulation:
         simulation.start_all()
