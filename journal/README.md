@@ -160,6 +160,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A short pause of a relay made a slow site upload up to three vectors](paused-relay-tripled-an-upload.md)
 - [A site behind NAT forgot its fleet's addresses when it rejoined](rejoining-site-forgot-addresses.md)
 - [A slow site sent an update twice, or left its uplink idle](one-batch-on-a-slow-uplink.md)
+- [A slow site's batch extended the round for its own next batch](slow-site-extended-its-round.md)
 - [A wrong address for the last dialable box stranded the fleet](wrong-last-address.md)
 - [An upload that kept progressing timed out and restarted](upload-timed-out-while-progressing.md)
 - [An uploaded batch missed round after round](uploaded-batch-missed-rounds.md)

@@ -11,7 +11,7 @@ import math
 from collections.abc import Sequence
 from functools import cached_property
 
-from hubfleet.aggregation.admission import BatchAdmission
+from hubfleet.aggregation.admission import BatchAdmission, Submit
 from hubfleet.consensus.liveness import LivenessTracker
 from hubfleet.coordinator.round_timing import RoundTiming
 from hubfleet.ledger.bitmap import list_bits, make_bitmap
@@ -40,6 +40,8 @@ class ArrivalTracker:
         self._hand_in_time = math.inf
         """Since when only stragglers are training."""
         self._on_time = timing.ledger.expected_peers
+        self._slow_contributors = 0
+        """The peers of the accepted batches whose upload has outlasted a collect timeout, as their next one will."""
         rates = sorted(member.uplink_bytes_per_second for member in timing.ledger.roster.members)
         self._uplink_bytes_per_second = rates[int(STRAGGLER_SHARE * len(rates))]
 
@@ -54,9 +56,16 @@ class ArrivalTracker:
         awaited = self._liveness.get_contributing(now) & self._on_time & ~self._get_arrived_peers(admission)
         return awaited | admission.returned_peers & self._liveness.get_live_peers(now)
 
+    def record_submission(self, request: Submit) -> None:
+        if request.upload_seconds > self._timing.settings.collect_timeout:
+            self._slow_contributors |= make_bitmap(update.peer for update in request.manifest.updates)
+
     def count_in_transit(self, admission: BatchAdmission, now: float) -> int:
+        """Count the peers for whose updates the close may be postponed."""
         liveness = self._liveness
-        submitted = liveness.pending & ~(liveness.training & admission.contributors)
+        submitted = liveness.pending & ~(
+            (liveness.training | self._slow_contributors) & admission.contributors
+        )
         return (submitted & liveness.get_live_peers(now) & ~self._get_arrived_peers(admission)).bit_count()
 
     def advance(self, admission: BatchAdmission, is_liveness_check_over: bool, now: float) -> None:

@@ -254,6 +254,7 @@ class Round:
             self._shard_maps[request.manifest.id], self._timing.submit_time = request.shard_map, now
             self._shard_owners |= make_bitmap(shard_owner for shard_owner, _ in request.shard_map)
             self.recorder.record_submission(request, now)
+            self._arrivals.record_submission(request)
             self.assignment.clear_slow_reports(update.peer for update in request.manifest.updates)
             bisect.insort(self._upload_times, request.upload_seconds)
             self._timing.typical_upload_seconds = self._upload_times[(len(self._upload_times) - 1) // 2]
