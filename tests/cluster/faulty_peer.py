@@ -6,9 +6,11 @@ import types
 from collections.abc import Mapping
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from hubfleet.aggregation import admission
+from hubfleet.dissemination.evaluation import ManifestHasher
 from hubfleet.ledger import record
 from hubfleet.ledger.staleness import compute_coefficients
 from hubfleet.model import arithmetic
@@ -28,7 +30,7 @@ def run_faulty_peer(peer_directory: Path, workload: Mapping[str, str]) -> None:
         arithmetic.add_values,
         Layout.finish_addition,
     )
-    compute_block_digests = record.compute_block_digests
+    compute_block_digests, finish_manifest = record.compute_block_digests, ManifestHasher.finish
 
     computed_models = set()
 
@@ -57,10 +59,17 @@ def run_faulty_peer(peer_directory: Path, workload: Mapping[str, str]) -> None:
             return hasher
         return types.SimpleNamespace(update=hasher.update, digest=lambda: flip_bit(hasher.digest()))
 
-    def digest_wrongly(data, block_size):
-        digests = compute_block_digests(data, block_size)
+    def corrupt_digests(data, digests):
         is_wrong = has_fault("chunk digest") and bytes(data) in computed_models
         return [*digests[:-1], flip_bit(digests[-1])] if is_wrong else digests
+
+    def digest_wrongly(data, block_size):
+        return corrupt_digests(data, compute_block_digests(data, block_size))
+
+    def finish_manifest_wrongly(hasher):
+        manifest = finish_manifest(hasher)
+        digests = corrupt_digests(hasher._model, manifest.chunk_digests)
+        return msgspec.structs.replace(manifest, chunk_digests=tuple(digests))
 
     def weight_wrongly(*arguments):
         factor = 4 if has_fault("coefficients") else 1
@@ -72,7 +81,7 @@ def run_faulty_peer(peer_directory: Path, workload: Mapping[str, str]) -> None:
         add_wrongly,
         record_model,
     )
-    record.compute_block_digests = digest_wrongly
+    record.compute_block_digests, ManifestHasher.finish = digest_wrongly, finish_manifest_wrongly
     for name, module in list(sys.modules.items()):
         if name.startswith("hubfleet.") and vars(module).get("hashlib") is hashlib:
             module.hashlib = types.SimpleNamespace(**vars(hashlib) | {"sha256": hash_wrongly})
