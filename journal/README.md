@@ -546,6 +546,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Few sources left a link with a long round trip idle](few-sources-at-a-long-round-trip.md)
 - [Four kinds of Flower app passed the check and trained another model](flower-rules-beyond-the-probe.md)
 - [No ping found a starved hub or relay](starved-peers.md)
+- [One flipped bit stalled a round of a bare quorum](changed-parent-in-a-bare-quorum.md)
 - [Release 0.5.0 on separate machines](streaming-on-4000-peers.md)
 - [Runs of chunks in a small model](runs-of-chunks.md)
 - [Storing a round as a delta beside a checkpoint](checkpoints.md)

@@ -18,7 +18,7 @@ With a period, each box also read and hashed its checkpoint, its deltas and the 
 4. **The parent's files are verified when the round opens,** and every 27 s until the announcement. The neighbours in the site are dialled then too.
    A slow site used to miss the dial to its upstream peer, since it was still downloading when the plan arrived.
 5. **The parent in memory is not verified before the addition.** That check was for fleets of one or two, which cannot exist: a quorum of 3 compares the result's SHA-256.
-   A bit that flips after the last reader's check now costs a download of the model, and not a rebuild.
+   A bit that flips after the last reader's check now costs a download of the model, and not a rebuild. A bare quorum [needs the check](changed-parent-in-a-bare-quorum.md), and has it again.
 
 ## Measurements
 **Simulated,** about 140 peers, seconds from the announcement to the download: median, 90%, last. Seeds 0, 1 and 2.

@@ -484,6 +484,8 @@ class ModelDisseminator:
                 state.is_evaluated, state.wrong_chunks = True, evaluation.wrong_chunks
         else:
             log_milestone(Milestone.REBUILT, target.round)
+            if state and state.result and state.result.model != result.model:
+                context.faults.report_own_fault("it computes two different models from the same delta")
             step = DeltaStep(target.round, target.parent, target.manifest, result.model)
             entry = self._store.cache.put_model(target.round, result.model, evaluation.model)
             write = self._write_round(step, delta.data, entry.create_view(), evaluation.may_derive)

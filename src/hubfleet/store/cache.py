@@ -45,21 +45,32 @@ class ModelCache:
     async def read_model(self, sha256: bytes, is_writable: bool) -> memoryview | None:
         """One verification serves the readers of a few seconds, since each of them uses the model for as long.
 
-        A writable model gets a delta, and needs none: the SHA-256 of that sum must equal a quorum's.
+        A writable model gets a delta, and the SHA-256 of that sum must equal a quorum's. So it is verified only if
+        no live peer is spare, since one wrong sum then denies the quorum to every result.
         """
         if (entry := self.find_entry(sha256)) is None:
             return None
         context, start_time, view = self._context, get_time(), entry.create_view()
-        if not is_writable and start_time > entry.verification_time + context.settings.failure_timeout:
-            if not await context.disk.run(lambda: entry.manifest.matches(entry.buffer)):
-                context.faults.report_own_fault("a model has changed in its memory")
-                self.entry = None if self.entry is entry else self.entry
-                return None
-            entry.verification_time = start_time
-        if not is_writable:
+        has_spare_peer = context.ledger.record.live_peers.bit_count() > context.roster.quorum_size
+        is_due = start_time > entry.verification_time + context.settings.failure_timeout
+        needs_check = is_due and not (is_writable and has_spare_peer)
+        if not is_writable and not needs_check:
             return view
         # The trainer, the publisher and the archive read a model as soon as it is held. Later readers have the files.
-        if self.entry is entry and start_time > entry.start_time + context.heartbeat_interval:
+        if is_writable and self.entry is entry and start_time > entry.start_time + context.heartbeat_interval:
             self.entry = None
         is_exclusive = self.entry is not entry and len(entry.readers) == 1 and not entry.buffer.readonly
-        return await context.disk.run(lambda: entry.buffer if is_exclusive else copy_buffer(view))
+
+        def read_buffer() -> memoryview | None:
+            if needs_check and not entry.manifest.matches(entry.buffer):
+                return None
+            if not is_writable:
+                return view
+            return entry.buffer if is_exclusive else copy_buffer(view)
+
+        if (model := await context.disk.run(read_buffer)) is None:
+            context.faults.report_own_fault("a model has changed in its memory")
+            self.entry = None if self.entry is entry else self.entry
+        elif needs_check:
+            entry.verification_time = start_time
+        return model
