@@ -28,3 +28,14 @@ Each reader also asked every gateway of the site at once, for whole ranges, and 
 
 **Tests.** `test_other_sites_catch_up_after_the_outage_of_a_slow_majority`, `test_slow_majority_keeps_committing_while_its_neighbours_can_store_no_round`,
 and `test_fast_sites_catch_up_after_an_outage_of_a_majority_site_on_a_slow_link`, which was an expected failure.
+
+## The wait also held fleets without a slow majority
+**Found by** an independent test, with real processes: 8 peers in 5 sites, whose two fast one-box sites fell to 150 kbit/s. The healthy quorum's rounds took 27 to 47 s at a collect timeout of 10 s,
+and `status` said that each closes within 0 s.
+
+**Cause.** The flag depended only on the coordinator's stated rate. But a quorum of several sites needs their links for each round, and has several uplinks to export it.
+
+**Fix.** `Roster.find_exporting_site` also requires a slow site that is a quorum. Fleets with one behave as before, and `status` and the table of closes now state that wait.
+The heartbeat's deadline is unchanged, since the relays time their batches by it.
+
+**Tests.** tests/simulation/test_export_wait.py: 2 rounds in 120 s before, and at least 8 after (simulated).

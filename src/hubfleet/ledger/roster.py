@@ -463,6 +463,15 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
         return member is not None and member.hub_bytes_per_second < self._min_hub_bytes_per_second
 
     @cached_property
+    def _slow_majority_site(self) -> str | None:
+        sites = (site for site, peer_ids in self.by_site.items() if len(peer_ids) >= self.quorum_size)
+        return next((site for site in sites if self.has_slow_link(self.by_site[site][0])), None)
+
+    def find_exporting_site(self, coordinator: int) -> str | None:
+        """Return the slow majority site whose export a round of coordinator waits for. See Flag.EXPORTING."""
+        return self._slow_majority_site if self.has_slow_link(coordinator) else None
+
+    @cached_property
     def link_deficits(self) -> dict[int, float]:
         """The bytes per second by which each peer's site is too slow for a hub. An outbound-only site always is."""
         threshold = self._min_hub_bytes_per_second

@@ -13,6 +13,7 @@ from hubfleet.api.monitoring.views import Health, Level, Phase
 from hubfleet.api.schema import Status
 from hubfleet.archive.space import is_archive_full
 from hubfleet.consensus.messages import Condition, Heartbeat
+from hubfleet.coordinator.round_timing import EXPORT_SECONDS
 from hubfleet.ledger.bitmap import decode_bitmap, list_bits
 from hubfleet.ledger.genesis import BOOTSTRAP_WINDOW_HOURS
 from hubfleet.ledger.ledger import Ledger
@@ -293,14 +294,20 @@ def _describe_progress(observation: Observation) -> tuple[Phase, str]:
     if (open_seconds := heartbeat.open_milliseconds / 1000 + observation.heartbeat_age) < 0:
         return "waiting_for_period", f"{name} opens in {format_duration(-open_seconds)}, and has {updates}"
     time_left = format_duration(heartbeat.left_milliseconds / 1000 - observation.heartbeat_age)
+    export_wait = ""
+    if open_seconds < EXPORT_SECONDS and (site := roster.find_exporting_site(heartbeat.coordinator)):
+        export_wait = (
+            f" (or up to {format_duration(EXPORT_SECONDS)} after its opening, "
+            f"until round {observation.ledger.round:,} has left slow site {site})"
+        )
     if awaited := observation.decode_peers(fleet_status.awaited):
         # A site's relay holds its batch for the slowest peer, so its awaited neighbours are not late themselves.
         sites = sorted({roster.by_id[peer_id].site for peer_id in awaited})
         subject = f"updates from {format_count(len(sites), 'site')} ({format_list(sites)})"
         if training := observation.list_names(observation.decode_peers(fleet_status.training)):
             subject += f", still training: {format_list(training)}"
-        return "waiting_for_updates", f"{name} waits at most {time_left} more for {subject}"
-    return "waiting_for_updates", f"{name} has {updates}, and closes within {time_left}"
+        return "waiting_for_updates", f"{name} waits at most {time_left} more for {subject}{export_wait}"
+    return "waiting_for_updates", f"{name} has {updates}, and closes within {time_left}{export_wait}"
 
 
 def _describe_bootstrap(observation: Observation) -> str:
