@@ -94,7 +94,7 @@ def test_idle_hub_is_replaced_if_it_stops_but_not_if_its_responses_are_lost(monk
         run_to_round(simulation, 1)
         simulation.run_for(10.0)
         hub, hubs = find_role(simulation, "hub"), simulation.find_hosts_with_role("hub")
-        monkeypatch.setattr(hub.peer.components.voter, "_send_response", lambda heartbeat, is_urgent: None)
+        monkeypatch.setattr(hub.peer.components.voter, "_send_state", lambda *arguments: None)
         simulation.run_for(20.0)
         assert simulation.find_hosts_with_role("hub") == hubs
 
@@ -109,9 +109,7 @@ def test_liveness_check_of_a_dead_hub_keeps_a_hub_whose_responses_are_lost(monke
         simulation.run_for(12.0)
         coordinator = find_role(simulation, "coordinator")
         dead_hub, live_hub = (hub for hub in simulation.find_hosts_with_role("hub") if hub is not coordinator)
-        monkeypatch.setattr(
-            live_hub.peer.components.voter, "_send_response", lambda heartbeat, is_urgent: None
-        )
+        monkeypatch.setattr(live_hub.peer.components.voter, "_send_state", lambda *arguments: None)
 
         dead_hub.lose_power()
         simulation.run_until(lambda: dead_hub.name not in coordinator.get_status().hubs, 5, "a new plan")

@@ -117,12 +117,16 @@ def test_restarted_coordinator_closes_as_early_as_one_that_saw_the_commit(
     assert close_times[1] == close_times[0] <= COMMIT_INTERVAL_SECONDS - 60
 
 
-@pytest.mark.parametrize(("missing_count", "expected_seconds"), [(1, 0.0), (5, 5.0)])
-def test_last_percent_gets_no_timeout_after_a_failover(missing_count, expected_seconds):
+@pytest.mark.parametrize(
+    ("missing_count", "is_current", "expected_seconds"),
+    [(1, True, 0.0), (5, True, 5.0), (1, False, 0.0), (5, False, 0.47)],
+)
+def test_last_percent_gets_no_timeout_after_a_failover(missing_count, is_current, expected_seconds):
+    """Stale updates get only the break-even wait."""
     roster = create_roster(*[1] * 101, round_period=0.0, hub_count=3)
     ledger = Ledger.from_genesis(Genesis.create(b"fleet id", roster, bytes(64)))
     script = RoundScript(ledger, live_peers=roster.by_id)
-    script.flags = dict.fromkeys(roster.by_id, USUAL_FLAGS | Flag.PENDING | Flag.CURRENT)
+    script.flags = dict.fromkeys(roster.by_id, USUAL_FLAGS | Flag.PENDING | Flag.CURRENT * is_current)
     del script.flags[1]
     script.run_to_next_plan()
     script.run_for(2.0)
