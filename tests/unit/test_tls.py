@@ -47,6 +47,20 @@ async def test_frames_sent_right_after_connect_arrive_and_are_answered(fleet, ho
     assert await client.frames.get() == (outbound, b"reply", b"")
 
 
+@pytest.mark.parametrize("method_name", ["connect", "probe_port"])
+@run_on_uvloop
+async def test_dial_before_listen_waits_for_it(fleet, method_name):
+    """The API serves requests while the store opens, and some of them dial."""
+    server, client = await fleet.start_endpoint(), fleet.create_endpoint(1)
+    dial = asyncio.create_task(getattr(client.network, method_name)(server.peer_id, server.address))
+    await asyncio.wait([dial], timeout=0.1)
+    assert not dial.done()
+
+    await client.network.listen(client)
+
+    await dial
+
+
 @run_on_uvloop
 async def test_small_packets_apply_to_both_ends_of_one_connection(fleet):
     client, server = await fleet.start_endpoint(), await fleet.start_endpoint()

@@ -100,6 +100,8 @@ class TlsNetwork:
         self._resolver = Resolver()
         self._next_warning_time = 0.0
         self._is_closed = False
+        self._has_handler = asyncio.Event()
+        """Set by listen. A request to the API can start a dial before that, while the store opens."""
 
     def load_credentials(self) -> None:
         """Read the certificate and the key again. Open connections keep those that they began with."""
@@ -124,6 +126,7 @@ class TlsNetwork:
     async def listen(self, handler: FrameHandler) -> None:
         self._handler = handler
         self._loop = asyncio.get_running_loop()
+        self._has_handler.set()
         try:
             host, port = parse_address(self._listen_address)
             if host == ALL_INTERFACES:
@@ -136,6 +139,7 @@ class TlsNetwork:
 
     async def connect(self, peer_id: int | None, address: str, has_small_packets: bool = False) -> Connection:
         """Resume the handshake of a dial that has just timed out: behind a full queue, a new one would too."""
+        await self._has_handler.wait()
         key, start_time = (address, has_small_packets), self._loop.time()
         tls_socket = retained = self._retained.pop(key, None)
         tls_socket = tls_socket or self._client_context.wrap_socket(
@@ -172,6 +176,7 @@ class TlsNetwork:
         self._loop.call_later(_RETENTION_SECONDS, expire_handshake)
 
     async def probe_port(self, peer_id: int, address: str) -> None:
+        await self._has_handler.wait()
         (await self._dial_address(address, is_probe=True)).close()
 
     def close(self) -> None:

@@ -30,6 +30,8 @@ class ReplacedUpdateSurveys:
     def start_surveys(self, rounds: range, has_backoff: bool) -> None:
         """Ask about each replacement in rounds. With has_backoff, which a dashboard needs, the interval doubles."""
         context, now = self._components.context, get_time()
+        if not context.messenger.is_started:  # No reply could arrive, and the next survey would be late.
+            return
         for number in filter(rounds.__contains__, context.roster.replacement_rounds):
             if latest := self._surveys.get(number):
                 backoff = latest.start_time - latest.first_start_time if has_backoff else 0.0
