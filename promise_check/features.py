@@ -258,6 +258,12 @@ def check_metrics(history: History) -> Iterator[str]:
                 yield f"hubfleet_{name} of {event['peer']} is {actual} at {time}, but its status has {expected}"
 
 
+def _count_replaceable_updates(history: History, round_number: int) -> int:
+    """Count the updates that were sent for the model that round_number has replaced, and are in no round."""
+    keys = {key[:2] for key in history.sends if history.find_replacement_round(key[1]) == round_number}
+    return len(keys - {(update["peer"], update["base_round"]) for update in history.included})
+
+
 def check_dashboard(history: History) -> Iterator[str]:
     for event in history.events["overview"]:
         for row in event["rounds"]:
@@ -270,9 +276,11 @@ def check_dashboard(history: History) -> Iterator[str]:
                     "rejected_update_count": len(record["rejected"]),
                     "metrics": record["metrics"],
                 }
-                if record.get("is_replaced") and row.get(
-                    "times"
-                ):  # No record lists what a new model rejects.
-                    expected["rejected_update_count"] += row["times"].get("replaced_update_count", 0)
+                # No record lists what a new model rejects, and the dashboard lacks the counts of silent peers.
+                if record.get("is_replaced") and row.get("times"):
+                    expected["rejected_update_count"] += min(
+                        row["times"].get("replaced_update_count", 0),
+                        _count_replaceable_updates(history, row["round"]),
+                    )
                 if not expected.items() <= row.items():
                     yield f"the dashboard of {event['peer']} has {row}, expected {expected}"

@@ -733,3 +733,11 @@ def test_scrape_is_exempt_only_if_the_client_saw_its_state_meanwhile(state, time
     scrape = {"time": 10, "duration": 1, "peer": "a", "metrics": {name: 1.0}, "expected": {name: False}}
     history = Mock(events={"scrape": [scrape]}, statuses={"a": [{"time": time, "state": state}]})
     assert len(list(check_metrics(history))) == (0 if is_exempt else 1)
+
+
+@pytest.mark.parametrize(("count", "is_violation"), [(0, False), (5, False), (6, True)])
+def test_dashboard_counts_no_more_replaced_updates_than_were_sent(count, is_violation):
+    row = {"round": 5, "update_count": 0, "late_update_count": 0, "metrics": {"loss": 1.0}}
+    row |= {"rejected_update_count": count, "times": {"replaced_update_count": count}}
+    violations = find_violations(add_observer_events, REPLACE_MODEL, set_fields("overview", {}, rounds=[row]))
+    assert ("dashboard" in violations) == is_violation
