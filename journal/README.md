@@ -532,6 +532,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [8-bit batches](eight-bit-batches.md)
 - [`error_bounds` understated a tensor with one changed value](errors-of-few-values.md)
 - [A damaged model was kept for readers that it could not serve](damaged-model-kept-for-readers.md)
+- [A dashboard request crashed a starting peer](dial-before-the-listener.md)
 - [A fifth fewer bytes at the same error](subtractive-dither.md)
 - [A full hub lost shards that it had admitted](admitted-shards-found-no-space.md)
 - [A hub verifies rounded shards in memory, on its event loop](shards-in-memory.md)
@@ -545,6 +546,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A slow majority committed rounds faster than they left it](slow-majority.md)
 - [Few sources left a link with a long round trip idle](few-sources-at-a-long-round-trip.md)
 - [Four kinds of Flower app passed the check and trained another model](flower-rules-beyond-the-probe.md)
+- [Hung disks in one site delay an acknowledgement (open)](hung-disks-in-one-site.md)
 - [No ping found a starved hub or relay](starved-peers.md)
 - [One flipped bit stalled a round of a bare quorum](changed-parent-in-a-bare-quorum.md)
 - [Release 0.5.0 on separate machines](streaming-on-4000-peers.md)

@@ -15,7 +15,7 @@ import psutil
 
 from promise_check.clients import wait_until
 from promise_check.fleet import Fleet, ScenarioError, require_condition
-from promise_check.liveness import BLACK_HOLE_FAULT, HUNG_DISK_FAULT
+from promise_check.liveness import BLACK_HOLE_FAULT
 from promise_check.network import LARGE_PACKET_MATCH, run_program
 
 READ_CALLS, WRITE_CALLS, SYNC_CALLS = "pread64", "pwritev,pwritev2", "fsync,fdatasync"
@@ -226,7 +226,7 @@ async def hang_disks(fleet: Fleet, peers: list[str]) -> AsyncIterator[None]:
     require_condition(all(path.is_mount() for path in directories), f"not all of {peers} have their own disk")
     fleet.impaired.update(peers)
     try:
-        with fleet.change_conditions(HUNG_DISK_FAULT, peers):
+        with fleet.change_conditions("hang disks", peers):
             freezes = (asyncio.to_thread(run_program, "fsfreeze", "--freeze", path) for path in directories)
             errors = list(filter(None, await asyncio.gather(*freezes, return_exceptions=True)))
         require_condition(not errors, f"fsfreeze failed: {errors}")

@@ -9,8 +9,6 @@ from promise_check.record import History, get_update_key, is_frozen
 
 # Seconds after a change of the conditions in which a 503 or an empty round is not a violation.
 DETECTION_TIME = 30
-HUNG_DISK_DETECTION_TIME = 45  # The manual's 7.5 heartbeats, and 30 s more.
-HUNG_DISK_FAULT = "hang disks"
 MAX_EMPTY_ROUND_SHARE = 0.25
 BLACK_HOLE_FAULT = "black hole"
 
@@ -182,9 +180,7 @@ def check_availability(history: History) -> Iterator[str]:
             continue
         if answer["code"] != 202 and history.is_intact(answer["peer"], start, answer["time"]):
             condition = history.get_condition(answer["time"])
-            is_hung = condition["name"].startswith(HUNG_DISK_FAULT)
-            detection_time = HUNG_DISK_DETECTION_TIME if is_hung else DETECTION_TIME
-            if condition["name"].startswith(BLACK_HOLE_FAULT) or start > condition["time"] + detection_time:
+            if condition["name"].startswith(BLACK_HOLE_FAULT) or start > condition["time"] + DETECTION_TIME:
                 yield (
                     f"{get_update_key(answer)}, sent to an intact peer at {history.format_time(start)}, "
                     f"got status {answer['code']} after {answer['duration']:.1f} s: {answer['message']}"
