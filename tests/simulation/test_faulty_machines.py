@@ -3,13 +3,14 @@
 import asyncio
 import errno
 import io
+import math
 import re
-from unittest import mock
 
 import numpy as np
 import pytest
 
 from hubfleet.ledger.roster import Settings
+from hubfleet.runtime.tasks import get_time
 from simulator import FleetConfig, Simulation, create_sites
 from tests.simulation.fleets import create_config, find_host_with_role, predict_relay_ids, run_to_round
 
@@ -95,11 +96,10 @@ def test_parent_that_changes_in_the_memory_of_the_coordinator_is_not_built_on():
     assert (len(view.updates), list_accused(timeline)) == (12, [host.name])
 
 
-@mock.patch("hubfleet.coordinator.arrivals.STRAGGLER_SHARE", 0.0)
 def measure_round_with_faulty_hub(seed, role, inject_fault):
-    """Return the duration of the round, and the number of other peers' updates in it.
+    """Return the duration of the round, and the other peers whose updates it must include and does not.
 
-    The round waits for every trainer, since a fleet of 20 may otherwise close without its slowest, fault or not.
+    With or without a fault, a fleet of 20 may close without one peer that still trains at the flush time.
     """
     sites, settings = create_sites(*[2] * 10), Settings(round_period=60.0, collect_timeout=60.0, hub_count=6)
     with Simulation(FleetConfig(sites, settings, 20.0, 0.0), seed) as simulation:
@@ -108,9 +108,22 @@ def measure_round_with_faulty_hub(seed, role, inject_fault):
         simulation.run_for(3.0)
         host = find_host_with_role(simulation, role)
         inject_fault(host)
-        seconds = simulation.wait_for_round(2, simulation.list_other_hosts([host]))
-        view = simulation.call_peer(simulation.list_other_hosts([host])[0], lambda peer: peer.get_round(2))
-        return seconds, sum(update.peer != host.name for update in view.updates)
+        others, flush_times = simulation.list_other_hosts([host]), []
+        plans = others[0].peer.components.current_plan
+
+        def record_flush():
+            if plans.plan and plans.plan.round == 2:
+                flush_times.append(simulation.now + plans.flush_time - get_time())
+
+        plans.published.subscribe(record_flush)
+        seconds = simulation.wait_for_round(2, others)
+        view = simulation.call_peer(others[0], lambda peer: peer.get_round(2))
+        missing_names = sorted({item.name for item in others} - {update.peer for update in view.updates})
+        if len(missing_names) == 1:
+            submissions = simulation.history.submissions.get((missing_names[0], 1), ())
+            if flush_times[-1] < math.inf and all(item.submit_time > flush_times[-1] for item in submissions):
+                return seconds, []
+        return seconds, missing_names
 
 
 @pytest.mark.parametrize("error", ["EIO", "ENOMEM", "flipped bit"])
@@ -118,11 +131,11 @@ def measure_round_with_faulty_hub(seed, role, inject_fault):
 def test_hub_whose_reads_fail_costs_no_more_than_a_dead_hub(role, error, monkeypatch):
     dead_seconds, _ = measure_round_with_faulty_hub(0, role, lambda host: host.lose_power())
 
-    seconds, update_count = measure_round_with_faulty_hub(
+    seconds, dropped_names = measure_round_with_faulty_hub(
         0, role, lambda host: corrupt_reads(host, monkeypatch, error)
     )
 
-    assert update_count == 19
+    assert dropped_names == []
     assert seconds <= dead_seconds + 1
 
 
@@ -140,9 +153,9 @@ def test_hub_whose_reads_fail_only_when_it_sums_is_replaced_in_the_same_round(ro
 
     usual_seconds, _ = measure_round_with_faulty_hub(0, role, lambda host: None)
 
-    seconds, update_count = measure_round_with_faulty_hub(0, role, fail_reads_in_sums)
+    seconds, dropped_names = measure_round_with_faulty_hub(0, role, fail_reads_in_sums)
 
-    assert update_count == 19
+    assert dropped_names == []
     assert seconds < usual_seconds + Settings().failure_timeout, "a dead hub would be replaced sooner"
 
 
