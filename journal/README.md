@@ -560,6 +560,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [The tail of a delta's spread](delta-spread.md)
 - [The timing of the hand-ins](hand-in-timing.md)
 - [The two fastest sites could not reach each other](two-sites-without-a-route.md)
+- [Three coordinators passed a decided round among themselves](votes-after-an-abandoned-proposal.md)
 - [Three ways in which a failed root cost its site an upload or a round](second-uploads-after-a-failed-root.md)
 - [What a round costs each peer](per-peer-protocol-cost.md)
 - [Encoded vectors, from the box to the hub](encoded-vectors.md)

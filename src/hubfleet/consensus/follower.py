@@ -79,6 +79,8 @@ class Follower:
         self._check_sequence = 1
         """The sequence number at which the latest liveness check of the followed ballot arrived."""
         self._votes = VoteTally()
+        self._has_abandoned_proposal = False
+        """Whether a coordinator of the open round has stepped down after its proposal."""
         self._tree = BroadcastTree(context, links, lambda response: self.deliver_response(response))
         context.messenger.subscribe(Heartbeat, self._on_heartbeat)
         context.messenger.subscribe(HeartbeatResponse, self._on_response)
@@ -174,12 +176,15 @@ class Follower:
             self._add_votes(Vote(heartbeat.ballot, heartbeat.proposal), voters)
 
     async def run(self) -> None:
-        """Gossip the votes while the coordinator is silent. Otherwise they reach it in heartbeat responses."""
+        """Gossip the votes while the coordinator is silent, or once one has failed to announce a round.
+
+        Otherwise they reach it in heartbeat responses.
+        """
         while True:
             interval = self._context.heartbeat_interval
             await asyncio.sleep(interval)
             is_silent = not self.is_live or get_time() - self.heartbeat_time >= 1.5 * interval
-            if self._votes.voters and is_silent:
+            if self._votes.voters and (is_silent or self._has_abandoned_proposal):
                 vote = max(self._votes.voters, key=lambda item: item.ballot)
                 self._links.broadcast(Votes(self._round, vote, encode_bitmap(self._votes.voters[vote])))
 
@@ -255,6 +260,7 @@ class Follower:
             self._candidate_time = self.heartbeat_time
         if heartbeat.proposal:
             self._proposal_time = min(self._proposal_time, self.heartbeat_time)
+            self._has_abandoned_proposal |= heartbeat.is_stepping_down
         if heartbeat.lost_peers is not None:
             self._links.search.lost_peers = decode_bitmap(heartbeat.lost_peers)
         self._links.search.is_every_member_heard = heartbeat.heard_peer_count == len(roster.members)
@@ -332,7 +338,7 @@ class Follower:
         self.heartbeat, self.highest_ballot_number, self._failure_count = None, 0, 0
         self._candidate_time = self._proposal_time = math.inf
         self._sequences.clear()
-        self._votes = VoteTally()
+        self._votes, self._has_abandoned_proposal = VoteTally(), False
         self._tree.drop_unsent_messages()
         asyncio.get_running_loop().call_soon(self._retry_early_heartbeat)
 
