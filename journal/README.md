@@ -536,6 +536,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A fifth fewer bytes at the same error](subtractive-dither.md)
 - [A full hub lost shards that it had admitted](admitted-shards-found-no-space.md)
 - [A hub verifies rounded shards in memory, on its event loop](shards-in-memory.md)
+- [A minority's status named running peers as unreachable](quorum-read-in-phase-with-redraws.md)
 - [A model of many tensors exceeded the documented memory](many-tensors-exceeded-the-memory.md)
 - [A momentum close to 1 overflowed the codes of a short piece](subtractive-code-overflow.md)
 - [A relay's own update goes to the next relay](relay-updates.md)

@@ -215,6 +215,7 @@ class QuorumRead:
         self._request, self._request_time, self._convergecast.parent = request, get_time(), parent
         self._sequences[request.id] = request.sequence
         self._links.broadcast(request, skipped=parent)
+        self._links.expect_responses()
         self._take_result(request)
         self._is_answer_due = False
         if request.generation:

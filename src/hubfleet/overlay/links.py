@@ -34,6 +34,7 @@ INTERIOR_LINK_COUNT = 3  # What a peer that is no gateway dials, all in its site
 REMOTE_DEGREE = 6  # A gateway with many inbound links dials fewer, which bounds its idle traffic.
 ISOLATED_ROUND_COUNT = 2  # The liveness check of the first round after an isolation may precede it.
 REDRAW_HEARTBEATS = 60
+RESPONSE_HEARTBEATS = 0.25  # For the responses to a flood, which return on the links that it took.
 RANDOM_DRAW_ATTEMPTS = 16
 SEARCH_HEARTBEATS = 8
 SEARCH_WIDTH = 3
@@ -78,6 +79,7 @@ class Links:
         self._has_remote_dial_failed = False
         """The outcome of the latest dial to another site that counted towards the number of links."""
         self._backoff_end_time = -math.inf
+        self._response_end_time = -math.inf
         self._changed = Signal()
         self.start_time = math.inf
         self._isolated_round: int | None = None
@@ -141,6 +143,11 @@ class Links:
         for channel in self.channels:
             if channel is not skipped:
                 channel.send(message, header)
+
+    def expect_responses(self) -> None:
+        """Keep the surplus links for now, since isolated peers may redraw in phase with a quorum read."""
+        if self._is_isolated():
+            self._response_end_time = get_time() + RESPONSE_HEARTBEATS * self._context.heartbeat_interval
 
     def is_backing_off(self) -> bool:
         """Return whether to dial no further source. On a congested link, every peer of the site wants one."""
@@ -352,7 +359,7 @@ class Links:
                 if (channel.peer_id, context.ledger.round) != self._source
             ]
             for channel in dialled[: max(0, len(dialled) - target_count)]:
-                if len(self.channels) > 1:
+                if len(self.channels) > 1 and now >= self._response_end_time:
                     self.retire(channel)
 
     def _start_dial(self, is_in_site: bool, is_redraw: bool = False) -> bool:
