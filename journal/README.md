@@ -17,6 +17,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A late failover closed the round before the resend](late-failover-closed-too-soon.md)
 - [A long round trip shrank the window of a download](long-round-trip-shrank-the-window.md)
 - [A model above the boxes' memory stopped the fleet for good](model-above-the-memory-stopped-the-fleet.md)
+- [A peer coordinated although it had fallen behind since its election](coordinator-behind-since-its-election.md)
 - [A peer with a slow uplink replaced a lost hub](slow-peer-as-replacement.md)
 - [A pruned round kept its archive file](pruned-model-kept-its-hard-link.md)
 - [A relay noticed its slow uplink only after it had become a hub](late-uplink-check.md)

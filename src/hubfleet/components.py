@@ -91,7 +91,7 @@ class PeerComponents:
         self.elevator = elevator = Elevator(
             context,
             links,
-            can_lead=self._can_lead,
+            can_lead=self.can_lead,
             has_storage_error=lambda: state.storage_error is not None,
             has_slow_uplink=transfers.has_slow_uplink,
             is_starved=lambda: detector.is_starved,
@@ -191,7 +191,7 @@ class PeerComponents:
         heartbeat = self.follower.live_heartbeat
         return bool(heartbeat and heartbeat.has_quorum and not (heartbeat.plan_id or heartbeat.is_closed))
 
-    def _can_lead(self) -> bool:
+    def can_lead(self) -> bool:
         """A peer that is several rounds behind needs its link for the catch-up."""
         is_behind = self.disseminator.held_round < self.context.ledger.round - 1
         return not (self.state.fence or self.context.is_suspended or is_behind)

@@ -155,8 +155,9 @@ class RoundDriver:
         # A new attempt needs a few cycles before its top rank means anything.
         rank = max(len(successors), election.attempt > 0) + hubs.index(own_id)
         is_interior = self._components.elevator.is_interior(election)  # It may not have the result yet.
+        is_behind = not self._components.can_lead()  # It may have fallen behind since its election.
         return rank + SLOW_SITE_RANK_OFFSET * (
-            is_faulty or is_interior or own_id not in self._context.roster.well_connected
+            is_faulty or is_interior or is_behind or own_id not in self._context.roster.well_connected
         )
 
     async def _run_ballots(self, rank: int) -> None:
