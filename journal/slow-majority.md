@@ -36,6 +36,9 @@ and `status` said that each closes within 0 s.
 **Cause.** The flag depended only on the coordinator's stated rate. But a quorum of several sites needs their links for each round, and has several uplinks to export it.
 
 **Fix.** `Roster.find_exporting_site` also requires a slow site that is a quorum. Fleets with one behave as before, and `status` and the table of closes now state that wait.
+The coordinator applies that condition. A first version applied it to the peers' flag, whose missing responses shifted the timing of
+`test_commits_sooner_than_the_period_leave_a_site_at_most_two_downloads_behind[3]` to a lag of 60.5 s, for a limit of 55 s. That test's bound does not hold in general:
+it fails with 2 of 8 seeds, and with 1 of 8 in 0.4.0. In the failed run the first download took 40 s instead of 24 s, and the cause of that is not known.
 The heartbeat's deadline is unchanged, since the relays time their batches by it.
 
 **Tests.** tests/simulation/test_export_wait.py: 2 rounds in 120 s before, and at least 8 after (simulated).

@@ -33,8 +33,9 @@ class Flag(enum.IntEnum):
     TRAINING = 512  # It trains on the latest round, in time for the close, while an older update is pending.
     UNENCODED = 1024  # See Record.unencoded_peer_count.
     INCOMPLETE = 2048  # See Record.incomplete_peer_count.
-    EXPORTING = 4096
-    """Its link, the coordinator's and a majority site's are slow, and no faster neighbour has the latest round."""
+    EXPORTING = (
+        4096  # Its and the coordinator's links are slow, and no faster neighbour has the latest round.
+    )
 
 
 class PeerGroup(msgspec.Struct, frozen=True, array_like=True):

@@ -202,7 +202,7 @@ class Voter:
             | Flag.VOTED * (has_promised and self._has_voted(heartbeat))
             | Flag.EXPORTING
             * (
-                self._context.roster.find_exporting_site(heartbeat.coordinator) is not None
+                self._context.roster.has_slow_link(heartbeat.coordinator)
                 and self._disseminator.is_exporting()
             )
             | Flag.FULL * self._is_disk_full()

@@ -521,6 +521,7 @@ class Round:
         return (
             bool(self.liveness.exporting and self.liveness.exporting & self.liveness.get_live_peers(now))
             and now < self._timing.export_end_time
+            and self._roster.find_exporting_site(self._ballot[2]) is not None
         )
 
     def _should_close(self, now: float) -> bool:
