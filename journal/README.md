@@ -549,6 +549,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Few sources left a link with a long round trip idle](few-sources-at-a-long-round-trip.md)
 - [Four kinds of Flower app passed the check and trained another model](flower-rules-beyond-the-probe.md)
 - [Hung disks in one site delay an acknowledgement (open)](hung-disks-in-one-site.md)
+- [Leads from the tests of the faster round](leads-from-the-faster-round.md)
 - [No ping found a starved hub or relay](starved-peers.md)
 - [One flipped bit stalled a round of a bare quorum](changed-parent-in-a-bare-quorum.md)
 - [Release 0.5.0 on separate machines](streaming-on-4000-peers.md)

@@ -194,3 +194,16 @@ Each on other VMs, so they show bottlenecks, and no gains.
 4. **The round of a power loss replaces its lost hubs.** A site with 10 Mbit/s had its batch encoded at 2.5 s and uploaded at 15.5 s. I did not separate the detection from the resending.
    The round of 19.2 s during the outage waited for a site of 87 on a slow VM, as in 1.
 5. **Four boxes share a core.** The run queue has 41% of the time to the acknowledgement, and 73% of the rebuild.
+
+## The targets on one machine
+Real processes on idle 32-core VMs, alternated with `130989b9`, three runs each. Every run verified its weights.
+
+| median round, s | 0.4.0 | 0.5.0 | commit | target |
+| --- | --- | --- | --- | --- |
+| The main benchmark, 24 peers | 8.31, 8.19, 8.13 | 6.92, 6.91, 6.98 | `ece457e2` | 7.5 |
+| 500 peers with 1M floats, `compact` | 3.63, 3.35, 3.13 | 3.12, 3.22, 3.47 | `ece457e2` | 2.8, **missed** |
+| The same on another VM, alternated with Flower's 10.6, 7.9 and 8.2 s | | 3.03, 3.36, 2.98 | `ba6c9ea8` | A quarter of Flower's, **missed** with 0.37 |
+| 500 peers, `exact` | 8.74, 9.61, 8.73 | 8.78, 9.23, 6.30 | `ba6c9ea8` | 7.7, **missed** |
+
+Neither change at 500 peers exceeds the noise. In `compact`, a peer needs 0.16 s of CPU per round, which is 2.5 s on 32 cores, and [no function has much of it](runs-of-chunks.md).
+In `exact`, single rounds take 5.8 to 12.4 s, and [the required writes](fixed-cost-of-a-round.md) alone need about 7.5 s of that disk.

@@ -17,14 +17,16 @@ MODEL_BYTES = 8e6
 
 
 @contextlib.contextmanager
-def run_fleet(site_size, download_seconds, settings, other_count=6, roster_rate_factor=1.0, **options):
+def run_fleet(
+    site_size, download_seconds, settings, other_count=6, roster_rate_factor=1.0, seed=0, **options
+):
     """Yield a fleet at round 1, the peers of its slow site, and the others."""
     slow_site = Site(
         site_size, 100.0, 8 * MODEL_BYTES / 1e6 / download_seconds, roster_rate_factor=roster_rate_factor
     )
     sites = slow_site, *[Site(other_count // 3, 100.0, 100.0)] * 3
     config = create_config(sites, settings, chunk_count=32, scaled_model_bytes=MODEL_BYTES, **options)
-    with scale_flow_control(config.byte_scale), Simulation(config) as simulation:
+    with scale_flow_control(config.byte_scale), Simulation(config, seed) as simulation:
         simulation.start_all()
         simulation.wait_for_round(1, simulation.hosts)
         yield simulation, simulation.hosts[:site_size], simulation.hosts[site_size:]
@@ -82,11 +84,24 @@ def test_site_with_an_overstated_rate_that_returns_before_a_commit_catches_up_in
         assert measure_max_lag(simulation, site, 4) < 60
 
 
-@pytest.mark.parametrize("site_size", [1, 3])
-def test_commits_sooner_than_the_period_leave_a_site_at_most_two_downloads_behind(site_size):
+SLOW_FIRST_DOWNLOAD = pytest.mark.xfail(
+    raises=AssertionError,
+    strict=False,
+    reason="a download of a site of 3 can take far longer than its link needs",
+)
+
+
+@pytest.mark.parametrize(
+    ("site_size", "seed"), [(1, 0), (3, 0), pytest.param(3, 6, marks=SLOW_FIRST_DOWNLOAD)]
+)
+def test_commits_sooner_than_the_period_leave_a_site_at_most_two_downloads_behind(site_size, seed):
     """A change's round does not wait for the period, and each one finds the download less than half done."""
     download_seconds, settings = 24, Settings(300.0, 10.0)
-    with run_fleet(site_size, download_seconds, settings, training_time=0.5) as (simulation, site, others):
+    with run_fleet(site_size, download_seconds, settings, seed=seed, training_time=0.5) as (
+        simulation,
+        site,
+        others,
+    ):
         simulation.partition(site, others)
         simulation.wait_for_round(2, others)
         simulation.heal_all()
