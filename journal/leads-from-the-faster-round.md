@@ -20,5 +20,5 @@ Seen while release 0.5.0 was built, and not followed up. None showed a lost upda
 | The promise check's `list_released_rounds` lacks the rule that retention counts the rounds that changed the model | `controls` fails with seed 166830 |
 | The simulator's checker of limits accepts either norm margin after a switch to `exact` | Only a fixed test pins both |
 | No planted bug biases the subtractive dither | A unit test covers it |
-| `stream_cuts_compact` has no verdict, and no `stream_*` scenario has run on more than one or two seeds | |
+| Most `stream_*` scenarios have run on one seed only | `stream_cascades_compact` was ended early, without a violation |
 | Hung reads, a memory cgroup, `grey-400` and the learning benchmarks have not run on this code | A small network on Fashion-MNIST learned as well with the new dither as with the old |
