@@ -5,7 +5,8 @@ from collections.abc import Iterable
 import msgspec
 
 from hubfleet.api.monitoring.diagnosis import CONDITION_LABELS, Observation, diagnose_fleet
-from hubfleet.api.monitoring.round_log import RoundLog
+from hubfleet.api.monitoring.round_log import MAX_SAMPLED_ROUND_COUNT, RoundLog
+from hubfleet.api.monitoring.site_comparison import compare_sites
 from hubfleet.api.monitoring.statistics import MAX_ISSUE_COUNT
 from hubfleet.api.monitoring.views import (
     DEFAULT_SITE_ROUND_COUNT,
@@ -38,15 +39,24 @@ def build_overview(observation: Observation, round_log: RoundLog, held_keys: Ite
         for (peer_id, base_round), reason in reasons[:MAX_ISSUE_COUNT]
         if (member := ledger.roster.all_by_id.get(peer_id))
     ]
+    sites = list_sites(
+        observation, round_log.summarize_sites(ledger.roster, entries, DEFAULT_SITE_ROUND_COUNT)
+    )
+    is_liveness_known = all(site.state != "unknown" for site in sites)
+    pins = ((site, ledger.roster.find_pinned_round(site)) for site in ledger.roster.by_site)
     return Overview(
         health=diagnose_fleet(observation),
         committed_round=ledger.round,
         commit_age_seconds=round_log.get_commit_age(),
         rounds=round_log.list_summaries(),
         hubs=[HubView(name, sites_by_name.get(name, ""), name == status.coordinator) for name in status.hubs],
-        sites=list_sites(
-            observation, round_log.summarize_sites(ledger.roster, entries, DEFAULT_SITE_ROUND_COUNT)
-        ),
+        sites=sites,
+        site_comparison=compare_sites(sites),
+        reachable_site_count=sum(bool(site.heard_peer_count) for site in sites)
+        if is_liveness_known
+        else None,
+        pinned_rounds={site: round_number for site, round_number in pins if round_number is not None},
+        replacement_rounds=list(ledger.roster.replacement_rounds[-MAX_SAMPLED_ROUND_COUNT:]),
         update_issues=_describe_deferrals(observation, deferred_keys[:MAX_ISSUE_COUNT]) + rejections,
         deferred_update_count=len(deferred_keys),
         rejected_update_count=sum(map(round_log.count_rejections, recent_rounds)),

@@ -11,6 +11,7 @@ from typing import Self
 
 import msgspec
 
+from hubfleet.api.monitoring.change_labels import describe_change
 from hubfleet.api.monitoring.views import RoundSummary, RoundTimes, SiteStatistics
 from hubfleet.ledger.bitmap import list_bits, make_bitmap
 from hubfleet.ledger.record import EncodedRecord, Rejection
@@ -40,7 +41,12 @@ class RoundEntry:
         late_ids = [update.peer for update in record.updates if update.base_round < body.round - 1]
         counts = len(record.updates), len(late_ids), len(body.rejections), record.live_peers.bit_count()
         return cls(
-            RoundSummary(body.round, *counts, body.metrics),
+            RoundSummary(
+                body.round,
+                *counts,
+                body.metrics,
+                describe_change(body.change.decode()) if body.change else None,
+            ),
             make_bitmap(update.peer for update in record.updates),
             make_bitmap(late_ids),
             make_bitmap(item.update.peer for item in body.rejections),
@@ -93,14 +99,19 @@ def compute_site_statistics(
     arrivals: dict[str, list[float]] = {site: [] for site in sorted(sites)}
     values: dict[str, defaultdict[str, list[float]]] = {site: defaultdict(list) for site in arrivals}
     latest, results = earlier.sites, []
+    missing_metrics: dict[str, list[str]] = {}
     for entry in entries:
         report = RoundReport.decode(entry.encoded_report)
         latest = report.sites or latest
         for site, item in report.sites.items():
             if site in arrivals and item.arrival_milliseconds is not None:
                 arrivals[site].append(item.arrival_milliseconds / 1000)
+                missing_metrics[site] = []
                 for name, (value,) in zip(report.metric_names, iter_unpack("<f", item.metrics), strict=False):
-                    values[site][name] += [value] if math.isfinite(value) else []
+                    if math.isfinite(value):
+                        values[site][name].append(value)
+                    else:
+                        missing_metrics[site].append(name)
     last_counts = Counter(site for entry in entries for site in entry.brief_report.last_sites["collect"])
     # A round without updates, as in a pause, says nothing about a single site.
     active = [entry for entry in entries if entry.included_peers | entry.rejected_peers]
@@ -126,7 +137,8 @@ def compute_site_statistics(
                 last_counts[site],
                 max(0, last.sent_bytes - first.sent_bytes),
                 max(0, last.received_bytes - first.received_bytes),
-                {name: statistics.fmean(items) for name, items in values[site].items() if items},
+                {name: statistics.fmean(items) for name, items in values[site].items()},
+                missing_metrics.get(site, []),
             )
         )
     return results

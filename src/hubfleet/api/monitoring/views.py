@@ -78,6 +78,8 @@ class RoundSummary(msgspec.Struct, frozen=True):
     rejected_update_count: int
     present_peer_count: int
     metrics: dict[str, float]
+    change: str | None = None
+    """What the round's signed change has done, if it has one."""
     times: RoundTimes | None = None
     """Only in the recent rounds."""
 
@@ -101,6 +103,8 @@ class SiteStatistics(msgspec.Struct, frozen=True):
     wan_sent_bytes: int
     wan_received_bytes: int
     metrics: dict[str, float]
+    missing_metrics: list[str]
+    """Those of the last round with the site's update, for which the site had no finite value."""
 
 
 class SiteView(SiteStatistics, frozen=True):
@@ -111,6 +115,17 @@ class SiteView(SiteStatistics, frozen=True):
     problems: list[str]
     peers: list[str]
     down_since: dict[str, float]
+
+
+class ColumnComparison(msgspec.Struct, frozen=True):
+    median: float | None
+    unusual_sites: list[str]
+
+
+class SiteComparison(msgspec.Struct, frozen=True):
+    fields: dict[str, ColumnComparison]
+    """By the name of a field of SiteStatistics."""
+    metrics: dict[str, ColumnComparison]
 
 
 class HubView(msgspec.Struct, frozen=True):
@@ -137,6 +152,13 @@ class Overview(msgspec.Struct, frozen=True):
     hubs: list[HubView]
     sites: list[SiteView]
     """With the statistics of the last DEFAULT_SITE_ROUND_COUNT rounds."""
+    site_comparison: SiteComparison
+    reachable_site_count: int | None
+    """None if this peer cannot know. update_issues then lacks the deferred updates of other peers."""
+    pinned_rounds: dict[str, int]
+    """The round that each pinned site is to serve."""
+    replacement_rounds: list[int]
+    """The latest rounds that `model set` has given another model."""
     update_issues: list[UpdateIssue]
     """At most MAX_ISSUE_COUNT of each state."""
     deferred_update_count: int
