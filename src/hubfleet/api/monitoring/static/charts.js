@@ -11,17 +11,19 @@ const TIMELINE_ROUND_COUNT = 48;
 const MIN_TIMELINE_SLOT_COUNT = 16;
 
 function createScale([low, high], [start, stop]) {
-  return (value) => start + ((value - low) / (high - low || 1)) * (stop - start);
+  // Halves keep the difference of two huge metrics finite.
+  return (value) => start + ((value / 2 - low / 2) / (high / 2 - low / 2 || 1)) * (stop - start);
 }
 
-/** Return multiples of 1, 2 or 5 times a power of ten that span low to high in about count steps. */
+/** Return multiples of 1, 2 or 5 times a power of ten that span low to high in about count steps, or else both ends. */
 function listTicks(low, high, count, minStep = 0) {
   const roughStep = (high - low || Math.abs(high) || 1) / count;
   const power = 10 ** Math.floor(Math.log10(roughStep));
   const step = Math.max(minStep, power * [1, 2, 5, 10].find((factor) => power * factor >= roughStep));
   const first = Math.floor(low / step);
   const length = Math.min(2 * count + 2, Math.max(2, Math.ceil(high / step) - first + 1)) || 2;
-  return Array.from({ length }, (_, index) => (first + index) * step);
+  const ticks = Array.from({ length }, (_, index) => (first + index) * step);
+  return ticks.every(Number.isFinite) ? ticks : [low, high];
 }
 
 function createValueAxis(ticks, scaleY, width, format) {
@@ -46,6 +48,10 @@ function createTooltipTarget(left, right, text) {
   return createSvgElement("rect", box, createSvgElement("title", {}, text));
 }
 
+function createReplacementMark(x) {
+  return createSvgElement("line", { class: "replacement", x1: x, x2: x, y1: MARGIN.top, y2: HEIGHT - MARGIN.bottom });
+}
+
 function renderChart(id, label, data, emptyText, createShapes) {
   const width = getElement(id).clientWidth;
   renderChildren(id, [data, label, width], () => [
@@ -55,22 +61,28 @@ function renderChart(id, label, data, emptyText, createShapes) {
   ]);
 }
 
-export function renderCurve(rounds, metric) {
+/** The line is interrupted at each replacement, since the values on its two sides are of unrelated models. */
+export function renderCurve({ rounds, replacement_rounds: replacementRounds }, metric) {
   const points = rounds
     .filter(({ metrics }) => Number.isFinite(metrics[metric]))
     .map(({ round, metrics }) => [round, metrics[metric]]);
-  renderChart("curve", `${metric} by round`, points, "No update has reported a metric yet.", (width) => {
+  getElement("curve-legend").hidden = !replacementRounds.some((round) => round >= points[0]?.[0]);
+  renderChart("curve", `${metric} by round`, points.length ? [points, replacementRounds] : [], "No update has reported a metric yet.", (width) => {
     const values = points.map(([, value]) => value);
     const ticks = listTicks(Math.min(...values), Math.max(...values), 5);
-    const [first, last] = [points[0][0], points.at(-1)[0]];
+    const [first, last] = [points[0][0], Math.max(points.at(-1)[0], ...replacementRounds)];
     const scaleX = createScale([first, last], [MARGIN.left, width - MARGIN.right]);
     const scaleY = createScale([ticks[0], ticks.at(-1)], [HEIGHT - MARGIN.bottom, MARGIN.top]);
     const positions = points.map(([round, value]) => [scaleX(round), scaleY(value)]);
     const getBoundary = (index, neighbour) => (positions[index][0] + (positions[neighbour] ?? positions[index])[0]) / 2;
+    const segments = Map.groupBy(positions, (_, index) => replacementRounds.findLast((round) => round < points[index][0]));
     return [
       ...createValueAxis(ticks, scaleY, width, formatNumber),
       ...createRoundAxis(first, last, scaleX),
-      createSvgElement("polyline", { class: "line", points: positions.join(" ") }),
+      ...replacementRounds.filter((round) => round >= first).map((round) => createReplacementMark(scaleX(round))),
+      // The repeated point makes a segment of one point visible.
+      ...[...segments.values()].map((segment) =>
+        createSvgElement("polyline", { class: "line", points: [segment[0], ...segment].join(" ") })),
       createSvgElement("circle", { class: "point", cx: positions.at(-1)[0], cy: positions.at(-1)[1], r: 3.5 }),
       ...points.map(([round, value], index) =>
         createTooltipTarget(
@@ -88,7 +100,7 @@ function describeRound(round) {
   const interval = getDuration(round) ? `, ${formatDuration(getDuration(round))} after the last` : "";
   return `Round ${formatInteger(round.round)}${interval}: ${formatCount(round.update_count, "update")} ` +
     `(${formatInteger(round.late_update_count)} late), ${formatInteger(round.rejected_update_count)} rejected, ` +
-    `${formatCount(round.present_peer_count, "peer")} present`;
+    `${formatCount(round.present_peer_count, "peer")} present` + (round.change ? `; ${round.change}` : "");
 }
 
 export function renderTimeline(allRounds, lastRound) {
@@ -120,6 +132,7 @@ export function renderTimeline(allRounds, lastRound) {
           ...createBar(round, "late", scaleCount, count - lateCount, lateCount),
           ...createBar(round, "rejected", scaleCount, count, summary.rejected_update_count),
           ...createBar(round, "interval", scaleInterval, 0, getDuration(summary)),
+          ...(summary.change ? [createSvgElement("circle", { class: "change", cx: scaleX(round), cy: 119, r: 3.5 })] : []),
           createTooltipTarget(scaleX(round - 0.5), scaleX(round + 0.5), describeRound(summary)),
         ];
       }),

@@ -22,6 +22,16 @@ export function getElement(id) {
   return document.getElementById(id);
 }
 
+/** A key can be a user's name such as "constructor", which every object inherits. */
+export function getOwnValue(object, key) {
+  return Object.hasOwn(object, key) ? object[key] : null;
+}
+
+/** A long name is shortened and has a tooltip, and a right-to-left one does not reorder the text around it. */
+export function createName(text) {
+  return createElement("bdi", { title: text }, text);
+}
+
 const renderedKeys = new Map();
 
 /** Replace the children of id only if key has changed, so that a refresh keeps selection, focus and tooltips. */

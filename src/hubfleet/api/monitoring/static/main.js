@@ -36,8 +36,8 @@ function renderPage() {
   getElement("viewpoint").textContent = `as seen by ${health.peer} in ${health.site}`;
   getElement("content").hidden = false;
   const metric = renderMetricChoice();
-  renderCurve(overview.rounds, metric);
-  renderStatistics(overview.sites, metric);
+  renderCurve(overview, metric);
+  renderStatistics(overview, metric);
   renderRounds(overview.rounds);
   renderTimeline(overview.rounds, overview.committed_round);
   for (const render of [renderBanner, renderFigures, renderSites, renderHubs, renderUpdateIssues]) render(overview);

@@ -1,7 +1,8 @@
 // The panels other than the charts. Each takes the body of GET /v1/overview.
 
 import {
-  createElement, createEmptyNote, createTable, formatCount, formatDuration, formatInteger, getElement, renderChildren,
+  createElement, createEmptyNote, createName, createTable, formatCount, formatDuration, formatInteger, formatList,
+  getElement, getOwnValue, renderChildren,
 } from "./dom.js";
 import { describeOutages, filterSites } from "./tables.js";
 
@@ -21,18 +22,20 @@ export function renderBanner({ health: { level, progress, problems } }) {
 
 export function renderFigures(overview) {
   const { health, sites, commit_age_seconds: age } = overview;
-  const latest = overview.rounds.at(-1);
-  const reachableCount = sites.filter((site) => site.heard_peer_count).length;
-  const isUnknown = health.phase === "no_coordinator";
+  const latest = overview.rounds.find(({ round }) => round === overview.committed_round);
+  const isUnknown = overview.reachable_site_count === null;
+  const pinnedRounds = [...new Set(Object.values(overview.pinned_rounds))].sort((first, second) => first - second);
   const figures = [
-    ["Committed round", overview.committed_round, null, age === null ? "" : `${formatDuration(Math.floor(age))} ago`],
+    [health.state === "active" ? "Committed round" : "Last known round", overview.committed_round, null, age === null ? "" : `${formatDuration(Math.floor(age))} ago`],
     ["Peers heard", health.heard_peer_count, health.peer_count, `a quorum is ${formatInteger(health.quorum_size)}`,
       health.heard_peer_count < health.quorum_size],
-    ["Sites reachable", isUnknown ? null : reachableCount, sites.length,
-      `${formatInteger(sites.filter((site) => site.state === "healthy").length)} healthy`],
+    ["Sites reachable", overview.reachable_site_count, sites.length,
+      isUnknown ? "unknown to this peer" : `${formatInteger(sites.filter((site) => site.state === "healthy").length)} healthy`],
     ["Updates in the last round", latest?.update_count ?? null, null,
-      latest ? `${formatCount(latest.present_peer_count, "peer")} present` : ""],
-    ["Deferred updates", overview.deferred_update_count, null,
+      latest?.change ? `change: ${latest.change}` : latest ? `${formatCount(latest.present_peer_count, "peer")} present` : ""],
+    ["Pinned sites", Object.keys(overview.pinned_rounds).length, sites.length,
+      pinnedRounds.length ? `to ${formatList(pinnedRounds.map((round) => `round ${formatInteger(round)}`))}` : ""],
+    [isUnknown ? "Deferred on this peer" : "Deferred updates", overview.deferred_update_count, null,
       `${formatInteger(overview.rejected_update_count)} rejected in recent rounds`],
   ];
   renderChildren("figures", figures, () => figures.map(([label, value, total, note, isAlarm]) =>
@@ -44,10 +47,16 @@ export function renderFigures(overview) {
       createElement("dd", { class: "muted" }, note))));
 }
 
+/** The lag is that of the site's updates, and says nothing about the model that the site serves. */
 function describeLag({ lag, heard_peer_count: heardCount }) {
   if (lag === null) return "no recent update";
-  if (lag) return `${formatCount(lag, "round")} behind`;
-  return heardCount ? "up to date" : "in the last known round";
+  if (lag) return `updates ${formatCount(lag, "round")} behind`;
+  return heardCount ? "updates on time" : "contributed to the last known round";
+}
+
+function describePin(site, pinnedRounds) {
+  const round = getOwnValue(pinnedRounds, site.name);
+  return round === null ? [] : [`pinned to round ${formatInteger(round)}`];
 }
 
 function describePeers(site) {
@@ -55,8 +64,8 @@ function describePeers(site) {
   return `${heardCount} of ${formatCount(site.peer_count, "peer")}`;
 }
 
-function describeSite(site) {
-  return [`${site.name}: ${site.state}`, describePeers(site), describeLag(site), ...site.problems,
+function describeState(site, pinnedRounds) {
+  return [site.state, describePeers(site), describeLag(site), ...describePin(site, pinnedRounds), ...site.problems,
     ...describeOutages(site)].join(" · ");
 }
 
@@ -69,6 +78,7 @@ function getSiteSymbol({ state, lag }) {
 export function renderSites(overview) {
   const sites = filterSites(overview.sites);
   const isDense = sites.length > MAX_LABELLED_SITE_COUNT;
+  const describeSite = (site) => `${site.name}: ${describeState(site, overview.pinned_rounds)}`;
   const counts = SITE_STATES.map((state) => [state, overview.sites.filter((site) => site.state === state).length]);
   renderChildren("site-legend", counts, () => counts
     .filter(([state, count]) => count || state !== "unknown")
@@ -77,12 +87,14 @@ export function renderSites(overview) {
 
   function createCell(site) {
     const description = describeSite(site);
+    const pinTexts = describePin(site, overview.pinned_rounds);
     const content = isDense ? [getSiteSymbol(site)] : [
       createElement("strong", {}, site.name),
       createElement("span", {}, describePeers(site)),
-      createElement("span", {}, site.state === "unreachable" ? "unreachable" : site.problems[0] ?? describeLag(site)),
+      createElement("span", {}, site.heard_peer_count ? site.problems[0] ?? describeLag(site) : site.state),
+      ...pinTexts.map((text) => createElement("span", {}, text)),
     ];
-    const className = site.name === selectedSiteName ? `${site.state} selected` : site.state;
+    const className = site.state + (pinTexts.length ? " pinned" : "") + (site.name === selectedSiteName ? " selected" : "");
     const cell = createElement("button", { class: className, title: description, "aria-label": description }, ...content);
     cell.value = site.name;
     return cell;
@@ -91,8 +103,9 @@ export function renderSites(overview) {
   getElement("sites").classList.toggle("dense", isDense);
   renderChildren("sites", sites.map(describeSite), () => (sites.length ? sites.map(createCell) : [createEmptyNote("No site matches.")]));
   const selected = overview.sites.find((site) => site.name === selectedSiteName);
-  const hint = "Select a site for details." + (isDense ? " A number is the site's lag in rounds." : "");
-  getElement("site-detail").textContent = selected ? describeSite(selected) : hint;
+  const hint = "Select a site for details." + (isDense ? " A number is the lag of its updates in rounds, and an underline is a pin." : "");
+  renderChildren("site-detail", [hint, selected && describeSite(selected)], () =>
+    (selected ? [createElement("bdi", {}, selected.name), `: ${describeState(selected, overview.pinned_rounds)}`] : [hint]));
 }
 
 export function selectSite(cell) {
@@ -101,27 +114,33 @@ export function selectSite(cell) {
   cell.classList.add("selected");
 }
 
-export function renderHubs({ hubs, committed_round: committedRound }) {
+/** A peer without a quorum has only the election of its own side. */
+export function renderHubs({ health, hubs: electedHubs, committed_round: committedRound }) {
+  const hubs = health.state === "active" ? electedHubs : [];
   getElement("hub-note").textContent = `round ${formatInteger(committedRound + 1)}`;
   const ordered = hubs.toSorted((first, second) => second.is_coordinator - first.is_coordinator);
-  renderChildren("hubs", ordered, () => ordered.map((hub) =>
-    createElement("li", { title: `${hub.peer} in ${hub.site}` },
-      createElement("span", {}, hub.peer),
-      ...(hub.is_coordinator ? [createElement("span", { class: "badge" }, "coordinator")] : []),
-      createElement("span", { class: "muted" }, hub.site))));
+  const createItem = (hub) => createElement("li", { title: `${hub.peer} in ${hub.site}` },
+    createElement("span", {}, hub.peer),
+    ...(hub.is_coordinator ? [createElement("span", { class: "badge" }, "coordinator")] : []),
+    createElement("span", { class: "muted" }, hub.site));
+  renderChildren("hubs", ordered, () =>
+    (hubs.length ? ordered.map(createItem) : [createElement("li", { class: "empty" }, "Unknown to this peer.")]));
 }
 
 export function renderUpdateIssues(overview) {
   const issues = overview.update_issues;
   const totalCount = overview.deferred_update_count + overview.rejected_update_count;
+  const emptyText = overview.reachable_site_count === null
+    ? "This peer has no deferred update, and knows of no recent rejection. The other peers' updates are unknown."
+    : "No reachable peer has a deferred update, and recent rounds rejected none.";
   getElement("issue-note").textContent =
     issues.length < totalCount ? `showing ${formatInteger(issues.length)} of ${formatInteger(totalCount)}` : "";
-  renderChildren("issues", issues, () => [
+  renderChildren("issues", [issues, emptyText], () => [
     issues.length
       ? createTable(["State", "Peer", "Site", "Base round", "Reason"], issues.map((issue) => [
         createElement("span", { class: `badge ${issue.state}` }, issue.state),
-        issue.peer, issue.site, formatInteger(issue.base_round), issue.reason,
+        createName(issue.peer), createName(issue.site), formatInteger(issue.base_round), issue.reason,
       ]))
-      : createEmptyNote("No reachable peer has a deferred update, and recent rounds rejected none."),
+      : createEmptyNote(emptyText),
   ]);
 }

@@ -1,8 +1,8 @@
 // The tables of site statistics and of round times.
 
 import {
-  createElement, createEmptyNote, createSvgElement, createTable, formatDuration, formatInteger, formatList,
-  formatNumber, formatTime, getElement, renderChildren,
+  createElement, createEmptyNote, createName, createSvgElement, createTable, formatCount, formatDuration, formatInteger,
+  formatList, formatNumber, formatTime, getElement, getOwnValue, renderChildren,
 } from "./dom.js";
 
 const PHASES = ["failover", "prepare", "collect", "reduce", "disseminate", "accept"];
@@ -31,48 +31,57 @@ export function describeOutages(site) {
     .map(([time, names]) => `${formatList(names)} down since ${formatTime(time)}`);
 }
 
-/** Only in the columns with Math.abs is a value below the median unusual. */
-function listColumns(sites, metric) {
-  return [
-    ["Included", (site) => site.included_share, formatShare, Math.abs],
-    ["Late", (site) => site.late_share, formatShare],
-    ["Rejected", (site) => site.rejected_share, formatShare],
-    ["Arrival", (site) => site.median_arrival_seconds, formatArrival],
-    ["Latest", (site) => site.max_arrival_seconds, formatArrival],
-    ["Last", (site) => site.last_count, formatInteger],
-    ["WAN sent", (site) => site.wan_sent_bytes, formatBytes],
-    ["WAN received", (site) => site.wan_received_bytes, formatBytes],
-    ...(metric ? [[metric, (site) => site.metrics[metric], formatNumber, Math.abs]] : []),
-  ].map(([title, getValue, format, measure = Number]) => {
-    const values = sites.map(getValue).filter(Number.isFinite).sort((first, second) => first - second);
-    const median = (values[(values.length - 1) >> 1] + values[values.length >> 1]) / 2;
-    const getDistance = (site) => (Number.isFinite(getValue(site)) ? measure(getValue(site) - median) : -Number.MAX_VALUE);
-    const formatValue = (value) => (Number.isFinite(value) ? format(value) : "–");
-    const maxDistance = Math.max(...sites.map(getDistance));
-    const markedSites = new Set(sites.filter((site) => maxDistance > 0 && getDistance(site) === maxDistance));
-    const createCell = (site) => (markedSites.has(site)
-      ? createElement("mark", {}, formatValue(getValue(site)))
-      : formatValue(getValue(site)));
-    return { title, median: formatValue(median), markedSites, getDistance, createCell };
-  });
+/** Each column has the peer's comparison of the sites. In those with Math.abs, a low value sorts first too. */
+function listColumns({ fields, metrics }, metric) {
+  const columns = [
+    ["Included", "included_share", formatShare, Math.abs],
+    ["Late", "late_share", formatShare],
+    ["Rejected", "rejected_share", formatShare],
+    ["Arrival", "median_arrival_seconds", formatArrival],
+    ["Latest", "max_arrival_seconds", formatArrival],
+    ["Last", "last_count", formatInteger],
+    ["WAN sent", "wan_sent_bytes", formatBytes],
+    ["WAN received", "wan_received_bytes", formatBytes],
+  ].map(([title, field, format, measure]) => createColumn(title, fields[field], (site) => site[field], format, measure));
+  if (metric === undefined) return columns;
+  const comparison = getOwnValue(metrics, metric) ?? { median: null, unusual_sites: [] };
+  const isMissing = (site) => site.missing_metrics.includes(metric);
+  return [...columns, createColumn(metric, comparison, (site) => site.metrics[metric], formatNumber, Math.abs, isMissing)];
 }
 
-export function renderStatistics(allSites, metric) {
+function createColumn(title, { median, unusual_sites: unusualSites }, getValue, format, measure = Number, isMissing = () => false) {
+  const formatValue = (value) => (Number.isFinite(value) ? format(value) : "–");
+  const markedNames = new Set(unusualSites);
+
+  function getDistance(site) {
+    if (isMissing(site) && markedNames.has(site.name)) return Number.MAX_VALUE;
+    return Number.isFinite(getValue(site)) ? measure(getValue(site) - median) : -Number.MAX_VALUE;
+  }
+
+  function createCell(site) {
+    const text = formatValue(getValue(site)) + (isMissing(site) ? " (latest: no finite value)" : "");
+    return markedNames.has(site.name) ? createElement("mark", {}, text) : text;
+  }
+
+  return { title, median: formatValue(median), markedNames, getDistance, createCell };
+}
+
+export function renderStatistics({ sites: allSites, site_comparison: comparison }, metric) {
   const sites = filterSites(allSites);
-  getElement("statistics-note").textContent =
-    "Last 20 rounds. Each column's most unusual value is marked. Select a column to sort by it.";
-  renderChildren("statistics", [sites, metric, sortIndex], () => {
-    const columns = listColumns(allSites, metric);
+  getElement("statistics-note").textContent = `Over ${formatCount(allSites[0].round_count, "round")}. ` +
+    "Values that stand out are marked. Select a column to sort by it.";
+  renderChildren("statistics", [sites, comparison, metric, sortIndex], () => {
+    const columns = listColumns(comparison, metric);
     // A mark that many sites share counts less.
     const countMarks = (site) =>
-      columns.reduce((sum, { markedSites }) => sum + (markedSites.has(site) ? 1 / markedSites.size : 0), 0);
+      columns.reduce((sum, { markedNames }) => sum + (markedNames.has(site.name) ? 1 / markedNames.size : 0), 0);
     const getKey = columns[sortIndex]?.getDistance ?? countMarks;
     const headers = columns.map(({ title }, index) => createElement("th", index === sortIndex ? { "aria-sort": "other" } : {},
-      createElement("button", { value: index }, title)));
+      createElement("button", { value: index }, createName(title))));
     return [createTable(["Site", ...headers, "Down"], [
-      ["(median)", ...columns.map((column) => column.median), ""],
+      [createElement("em", {}, "(median)"), ...columns.map((column) => column.median), ""],
       ...sites.toSorted((first, second) => getKey(second) - getKey(first)).map((site) =>
-        [site.name, ...columns.map((column) => column.createCell(site)), describeOutages(site).join("; ")]),
+        [createName(site.name), ...columns.map((column) => column.createCell(site)), describeOutages(site).join("; ")]),
     ])];
   });
 }
@@ -88,19 +97,27 @@ function createPhaseBar(phaseSeconds, maxSeconds) {
     }));
 }
 
+/** A round of a recovery has no times. */
+function listTimeCells(times, maxSeconds) {
+  if (!times.time) return ["–", "–", "", "–", ""];
+  return [
+    formatTime(times.time), formatDuration(times.duration_seconds), createPhaseBar(times.phase_seconds, maxSeconds),
+    `${times.slowest_phase} ${formatDuration(times.phase_seconds[times.slowest_phase])}`,
+    formatList(times.waited_for) + (times.failed_sites.length ? ` (failed: ${formatList(times.failed_sites)})` : ""),
+  ];
+}
+
 export function renderRounds(allRounds) {
-  const rounds = allRounds.filter(({ times }) => times?.time).reverse();
-  const maxSeconds = Math.max(...rounds.map(({ times }) => times.duration_seconds - times.phase_seconds.period)) || 1;
+  const rounds = allRounds.filter(({ times }) => times).reverse();
+  const maxSeconds = Math.max(0, ...rounds.map(({ times }) => times.duration_seconds - (times.phase_seconds.period ?? 0))) || 1;
+  const titles = ["Round", "Updates", "Change", "Committed", "Duration", "Phases after the opening", "Slowest phase", "Waited for"];
   renderChildren("phase-legend", PHASES, () =>
     PHASES.map((phase) => createElement("li", {}, createElement("i", { class: phase }), phase)));
   renderChildren("rounds", rounds, () => [
     rounds.length
-      ? createTable(["Round", "Committed", "Duration", "Phases after the opening", "Slowest phase", "Waited for"], rounds.map(({ round, times }) => [
-        formatInteger(round), formatTime(times.time), formatDuration(times.duration_seconds),
-        createPhaseBar(times.phase_seconds, maxSeconds),
-        `${times.slowest_phase} ${formatDuration(times.phase_seconds[times.slowest_phase])}`,
-        formatList(times.waited_for) + (times.failed_sites.length ? ` (failed: ${formatList(times.failed_sites)})` : ""),
+      ? createTable(titles, rounds.map(({ round, update_count: updateCount, change, times }) => [
+        formatInteger(round), formatInteger(updateCount), change ? createName(change) : "", ...listTimeCells(times, maxSeconds),
       ]))
-      : createEmptyNote("No recent round has times."),
+      : createEmptyNote("This peer knows of no committed round yet."),
   ]);
 }
