@@ -522,6 +522,9 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [`status` was healthy for a second after each commit, despite a problem](problems-vanished-after-a-commit.md)
 - [The audit judged a fleet through a cut-off peer](audit-source.md)
 - [The dashboard and `status` stated false things around a pause or a restart](dashboard-false-states.md)
+- [The dashboard marked ordinary values, and missed an infinite loss](dashboard-marked-ordinary-values.md)
+- [The dashboard omitted pins and rollbacks](dashboard-omitted-pins-and-rollbacks.md)
+- [The manual's evaluator loop rolled production back](evaluator-loop-rolled-production-back.md)
 - [Which site and phase a round waited for](round-reports.md)
 - [The export of a module with tied tensors did not load as documented](tied-export-did-not-load.md)
 - [The list of expired updates was incomplete during a failover](expired-list-in-a-failover.md)

@@ -78,7 +78,7 @@ def test_page_status_and_log_follow_a_fleet_from_healthy_to_stalled(browser):
         wait_for_text(browser, "#issues td", "no quorum can commit it")
         browser.refresh()  # The tab keeps the token.
         wait_for_text(browser, "#sites .degraded", "unreachable: peer2")
-        assert not any("up to date" in text for text in list_titles(browser, "#sites .unreachable"))
+        assert not any("on time" in text for text in list_titles(browser, "#sites .unreachable"))
         assert browser.get_log("browser") == []
         requested_urls = browser.execute_script(
             "return performance.getEntriesByType('resource').map((e) => e.name)"
@@ -198,7 +198,9 @@ def test_4000_peers_with_markup_in_every_name(browser):
         browser.find_element(By.ID, "site-filter").send_keys("YARD020")
         browser.find_element(By.CSS_SELECTOR, "#sites button").click()
         (detail,) = list_texts(browser, "#site-detail")
-        assert detail.startswith(f"yard020{MARKUP}: unreachable") and " · 20 rounds behind · " in detail
+        assert (
+            detail.startswith(f"yard020{MARKUP}: unreachable") and " · updates 20 rounds behind · " in detail
+        )
         assert " and 32 more down since " in detail
 
         for selector in (

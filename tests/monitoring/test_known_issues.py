@@ -4,25 +4,15 @@ A failed set-up raises Violation, TimeoutError or pytest's Failed, so that it is
 """
 
 import asyncio
-import os
-import re
-import signal
 import subprocess
-import sys
-import time
-from contextlib import contextmanager
 from functools import partial
 from operator import methodcaller
-from pathlib import Path
 from unittest import mock
 
 import numpy as np
 import pytest
 import yaml
-from selenium.webdriver.support.wait import WebDriverWait
 
-from benchmarks.browser import open_browser
-from benchmarks.dashboard import GeneratedMonitor, serve_generated_dashboard
 from hubfleet.api.admin_client import AdminClient
 from hubfleet.api.metrics import PeerMetrics, RoundMetrics
 from hubfleet.cli import members
@@ -31,23 +21,14 @@ from hubfleet.upgrade.survey import UNFINISHED_ERROR, ReleaseReport
 from simulator import FleetConfig, Simulation, create_sites
 from tests.launcher import support
 from tests.monitoring.test_alerts import RULES_PATH
-from tests.monitoring.test_dashboard import list_texts, list_titles
 from tests.monitoring.test_diagnosis import SETTLE_SECONDS, MonitoredFleet, run_fleet
 from tests.monitoring.test_round_reports import fetch_times, get_unix_time
 from tests.programs import find_program
 from tests.simulation import test_membership, test_unusual_deltas
 from tests.simulation.test_controls import commit_change
-from tests.simulation.test_model_replacement import choose_model, set_model
 from tests.simulation.test_recovery import recover_fleet
 
-OPERATIONS_PATH = Path(__file__).parents[2] / "docs" / "operations.md"
 DEFAULT_TIMING = {"round_period": 300.0, "collect_timeout": 180.0}
-EVALUATOR_SOURCE = """
-import pathlib, sys
-print(100 if pathlib.Path(sys.argv[1]).read_bytes() == pathlib.Path("best.safetensors").read_bytes() else 1)
-with open("evaluations", "a") as file:
-    file.write(".")
-"""
 
 
 def mark_known_issue(reason, strict=True):
@@ -62,52 +43,6 @@ def read_samples(host, create_collector):
 def read_site_values(host, name):
     samples = read_samples(host, partial(RoundMetrics, has_all_sites=False))
     return {sample.labels["site"]: sample.value for sample in samples if sample.name == name}
-
-
-@contextmanager
-def open_dashboard(overview):
-    """Yield a browser whose dashboard has rendered overview."""
-    find_program("chromium")
-    find_program("chromedriver")
-    with (
-        mock.patch.object(GeneratedMonitor, "fetch_overview", mock.AsyncMock(return_value=overview)),
-        serve_generated_dashboard(round_count=1) as (url, _),
-        open_browser() as browser,
-    ):
-        browser.get(url)
-        WebDriverWait(browser, support.TIMEOUT_SECONDS).until(lambda _: list_texts(browser, "#statistics td"))
-        yield browser
-
-
-@mark_known_issue("the loop starts from best=0, and `rounds --follow` replays 20 rounds")
-def test_evaluator_loop_of_the_manual_keeps_a_better_pinned_round(tmp_path):
-    find_program("jq")
-    (loop,) = re.findall(r"```console\n([^`]*evaluate\.py[^`]*)```", OPERATIONS_PATH.read_text())
-    (tmp_path / "evaluate.py").write_text(EVALUATOR_SOURCE)
-    (evaluations_path := tmp_path / "evaluations").touch()
-    with support.run_fleet("synthetic", round_period=2.0) as fleet:
-        environment = os.environ | {
-            "PATH": f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}",
-            "HUBFLEET_PEER_DIRECTORY": str(fleet.paths[0]),
-            "HUBFLEET_ADMIN_DIRECTORY": str(fleet.paths[0].parents[1] / "admin"),
-        }
-        options = {"cwd": tmp_path, "env": environment}
-        fleet.clients[0].wait_for_round(3, support.TIMEOUT_SECONDS)
-        for arguments in ("export --round 3 --output best.safetensors", "model pin 3"):
-            subprocess.run(["hubfleet", *arguments.split()], check=True, **options)
-
-        with subprocess.Popen(["bash", "-c", loop], process_group=0, **options) as process:
-            try:
-                deadline = time.monotonic() + 2 * support.TIMEOUT_SECONDS
-                while len(evaluations_path.read_text()) < 3:
-                    if time.monotonic() > deadline:
-                        raise TimeoutError("the loop has evaluated fewer than 3 models")
-                    time.sleep(0.1)
-            finally:
-                os.killpg(process.pid, signal.SIGKILL)
-        changes = AdminClient.from_peer_directory(fleet.paths[0]).get_ledger().changes
-
-    assert {entry.signed.decode().pins[ALL_SITES] for entry in changes} == {3}
 
 
 @mark_known_issue("the metrics describe the latest record, also if a change has closed it empty")
@@ -233,69 +168,6 @@ def test_site_that_restarts_without_its_trainer_is_not_healthy(monkeypatch):
             pytest.fail(f"round 3 has the updates {updates}")
 
         assert fleet.fetch_health(observer).level != "healthy"
-
-
-@mark_known_issue("the overview has no pins")
-def test_dashboard_shows_the_round_that_a_pinned_site_serves():
-    with run_fleet(2, 2, 1) as fleet:
-        simulation = fleet.simulation
-        simulation.wait_for_round(8, fleet.hosts)
-        simulation.wait_for_round(commit_change(simulation, pins={"s1": 5}) + 2, fleet.hosts)
-        overview = fleet.fetch_overview(fleet.hosts[0])
-
-    with open_dashboard(overview) as browser:
-        assert "round 5" in list_titles(browser, "#sites button")[1]
-
-
-@mark_known_issue("the overview has no changes")
-def test_dashboard_shows_a_rollback():
-    with run_fleet(2, 2, 1) as fleet:
-        simulation, host = fleet.simulation, fleet.hosts[0]
-        simulation.wait_for_round(
-            set_model(simulation, host, *choose_model(simulation, "rollback")), fleet.hosts
-        )
-        overview = fleet.fetch_overview(host)
-
-    with open_dashboard(overview) as browser:
-        (text,) = list_texts(browser, "body")
-        assert re.search("rollback|rolled back|model set|model of round 1", text, re.IGNORECASE)
-
-
-def list_marked_losses(overview):
-    with open_dashboard(overview) as browser:
-        column = list_texts(browser, "#statistics th").index("loss") + 1
-        return list_texts(browser, f"#statistics td:nth-child({column}) mark")
-
-
-def fetch_overview_with_losses(*losses):
-    """Return the overview of a fleet in which site i reports losses[i] in each round."""
-    with run_fleet(*[2] * len(losses)) as fleet:
-        for host in fleet.hosts:
-
-            def submit_update(base_round, count, vector, metrics, record_hash, host=host):
-                metrics = {"loss": losses[int(host.site.removeprefix("s"))]}
-                return type(host.peer).submit_update(
-                    host.peer, base_round, count, vector, metrics, record_hash
-                )
-
-            host.peer.submit_update = submit_update
-        fleet.simulation.wait_for_round(25, fleet.hosts)
-        return fleet.fetch_overview(fleet.hosts[0])
-
-
-@mark_known_issue("the value that is farthest from the median is marked, however close it is")
-def test_dashboard_marks_a_loss_only_if_it_stands_out():
-    if (marked_losses := list_marked_losses(fetch_overview_with_losses(0.2287, 0.2287, 2.3))) != ["2.3"]:
-        pytest.fail(f"a tenfold loss gives the marks {marked_losses}")
-
-    assert list_marked_losses(fetch_overview_with_losses(0.2287, 0.2287, 0.2305)) == []
-
-
-@mark_known_issue(
-    "a value that is infinite, here after its rounding to float32, is dropped like a missing one"
-)
-def test_dashboard_marks_an_infinite_loss():
-    assert len(list_marked_losses(fetch_overview_with_losses(0.25, 0.25, 1e39))) == 1
 
 
 @mark_known_issue("down_since is the time of the previous commit")

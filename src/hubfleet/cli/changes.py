@@ -11,7 +11,7 @@ import typer
 
 from hubfleet.api.admin_client import AdminClient
 from hubfleet.cli.common import JsonOption, PeerDirectoryOption, escape_text, print_diagnostic, print_warning
-from hubfleet.errors import ConfigurationError, HubfleetError, UnavailableError
+from hubfleet.errors import ApiConnectionError, ConfigurationError, HubfleetError, UnavailableError
 from hubfleet.ledger.change import SignedChange, sign_change
 from hubfleet.ledger.errors import ChangeRefusedError
 from hubfleet.ledger.ledger import Ledger
@@ -25,6 +25,7 @@ from hubfleet.provisioning.signing_key import SigningKey
 SURVEY_TIMEOUT_SECONDS = 900.0
 """A survey waits for the timeout of every absent member, 256 at a time."""
 POLL_SECONDS = 1.0
+RESTART_STEP = "the peer, which restarts once this change has committed"
 
 AdminDirectoryOption: TypeAlias = Annotated[
     Path,
@@ -99,10 +100,13 @@ class ChangeCommand:
         """That of ledger, or of the change that this command has committed. Signing keys may have come between."""
         return self.ledger.roster.version
 
-    def commit_change(self, skips_drain: bool = False, model: bytes = b"", **fields: Any) -> int:
+    def commit_change(
+        self, skips_drain: bool = False, model: bytes = b"", restarts_peers: bool = False, **fields: Any
+    ) -> int:
         """Commit a Change of ledger.roster with fields, and return its round. What it waits for goes to stderr.
 
         model is that of the field replacement. Its transfer can outlast the signed change, which is then signed anew.
+        With restarts_peers, a lost connection is normal, so only the error at timeout names it.
 
         After InvalidSignatureError or ChangeRefusedError nothing has changed. After UnavailableError, which
         is raised at timeout or if the peer stops accepting the request, the outcome is unknown.
@@ -115,7 +119,9 @@ class ChangeCommand:
         signed, observed = self._sign_change(fields)
         deadline, shown = time.monotonic() + timeout, None
         progress_states: set[str] = set()
+        waiting_for = "the peer"
         while (remaining_seconds := deadline - time.monotonic()) > 0:
+            is_restarting = False
             try:
                 view = client.submit_change(
                     signed, min(POLL_SECONDS, remaining_seconds), skips_drain, is_repeated=shown is not None
@@ -129,6 +135,7 @@ class ChangeCommand:
                     client.upload_model(model)
             except UnavailableError as error:
                 waiting_for = f"the peer: {error}"
+                is_restarting = restarts_peers and isinstance(error, ApiConnectionError)
                 time.sleep(min(POLL_SECONDS, remaining_seconds))
             except ChangeRefusedError:
                 if not (model and self._advance_ledger(signed)):
@@ -145,11 +152,12 @@ class ChangeCommand:
                 # A large archive or a slow link needs longer than any fixed timeout, and a new command starts anew.
                 progress_states.add(waiting_for)
                 deadline = time.monotonic() + timeout
-            if waiting_for != shown:
-                print_diagnostic(f"Waiting for {escape_text(waiting_for)}")
-                shown = waiting_for
+            step = RESTART_STEP if is_restarting else waiting_for
+            if step != shown:
+                print_diagnostic(f"Waiting for {escape_text(step)}")
+                shown = step
         raise UnavailableError(
-            f"the change is not committed after {timeout:g} s, waiting for {shown}; "
+            f"the change is not committed after {timeout:g} s, waiting for {waiting_for}; "
             f"{self._describe_unknown_outcome()}"
         )
 

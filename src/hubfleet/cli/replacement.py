@@ -82,11 +82,15 @@ def set_model(
             f"these tensors were statistics, and become parameters: {escape_text(format_list(dropped))}; "
             "to keep them, repeat the command with --statistics"
         )
-    round_number = command.commit_change(model=model, replacement=replacement)
+    round_number = command.commit_change(
+        model=model, restarts_peers=model_format != current, replacement=replacement
+    )
     if model_format != current:
         _wait_for_restart(client, command.timeout)
+        known_warnings = set(iterate_warnings(ledger.roster, current.create_layout()))
         for warning in iterate_warnings(ledger.roster, layout):
-            print_warning(warning)
+            if warning not in known_warnings:
+                print_warning(warning)
     if command.as_json:
         print_json({"round": round_number, "model_hash": sha256.hex(), "source_round": source_round})
         return

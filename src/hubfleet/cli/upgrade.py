@@ -19,7 +19,7 @@ SURVEY_SECONDS = 40.0
 
 @expand_option_groups
 def upgrade_fleet(command: ChangeCommand, version: Annotated[str, typer.Argument(metavar="VERSION")]) -> None:
-    """Restart every box into release VERSION, once three quarters of them have staged it. This cannot be undone."""
+    """Restart every box into VERSION, once a quorum and half of the rest have staged it. This cannot be undone."""
     if (release := Release.parse(version)) is None or not any(release):
         raise ConfigurationError(
             f"VERSION must be MAJOR.MINOR.PATCH above 0.0.0, such as 0.5.0, not {version!r}"
@@ -55,7 +55,8 @@ def _commit_order(command: ChangeCommand, release: Release) -> int | None:
         raise ChangeRefusedError("a recovery has abandoned that decision")
     must_switch = command.client.get_status().release != str(release)
     try:
-        return command.commit_change(upgrade=sign_order(release, ledger.epoch.generation, command.admin.sign))
+        order = sign_order(release, ledger.epoch.generation, command.admin.sign)
+        return command.commit_change(restarts_peers=must_switch, upgrade=order)
     except UnavailableError:  # The peer may now have formats that this command does not have.
         if not must_switch or command.client.get_status().release != str(release):
             raise
