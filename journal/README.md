@@ -114,6 +114,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 
 ## Catch-up and dissemination
 
+- [`model set --file` reported a normal restart as an error](model-set-reported-its-restart-as-an-error.md)
 - [A box that returned alone waited for its site's stopped importers](stopped-importers-delayed-a-catch-up.md)
 - [A cancelled request blocked its source for the rest of a download](cancelled-request-blocked-a-download.md)
 - [A catch-up by deltas waited for round trips](round-trips-of-a-delta-path.md)
@@ -524,6 +525,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [The dashboard and `status` stated false things around a pause or a restart](dashboard-false-states.md)
 - [The dashboard marked ordinary values, and missed an infinite loss](dashboard-marked-ordinary-values.md)
 - [The dashboard omitted pins and rollbacks](dashboard-omitted-pins-and-rollbacks.md)
+- [The manual contradicted itself, and few of its examples ran in tests](manual-contradicted-itself.md)
 - [The manual's evaluator loop rolled production back](evaluator-loop-rolled-production-back.md)
 - [Which site and phase a round waited for](round-reports.md)
 - [The export of a module with tied tensors did not load as documented](tied-export-did-not-load.md)
