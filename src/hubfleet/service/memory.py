@@ -11,6 +11,9 @@ from hubfleet.runtime.memory_limit import MemoryLimit
 
 WORKING_BYTES = 64 * 2**20
 """Connections, records and chunks in transit."""
+RESIDENT_BYTES = 135 * 10**6
+"""The interpreter and WORKING_BYTES. The measured RSS is no substitute: it counts the pages of shared libraries that
+the kernel has mapped ahead and can reclaim, so it varies by tens of MB between kernels and starts."""
 THREAD_BYTES = 256 * 2**20
 """Thread stacks and the buffers of BLAS. They count against a limit of mapped memory, but are hardly touched."""
 
@@ -19,18 +22,17 @@ _MEMBERSHIP_PATH = Path("/proc/self/cgroup")
 
 
 @functools.cache
-def _measure_base_usage() -> tuple[int, int, int]:
-    """Return the resident, mapped and data bytes at the first call. Later they include a Peer's buffers."""
+def _measure_base_usage() -> tuple[int, int]:
+    """Return the mapped and data bytes at the first call. Later they include a Peer's buffers."""
     usage = psutil.Process().memory_info()
-    return usage.rss, usage.vms, usage.data
+    return usage.vms, usage.data
 
 
 def measure_memory_limit() -> MemoryLimit:
     """Return the tightest limit. The first call must precede the first round of the process."""
-    rss_bytes, mapped_bytes, data_bytes = _measure_base_usage()
-    resident_bytes = rss_bytes + WORKING_BYTES
-    limits = [MemoryLimit("the machine's memory", psutil.virtual_memory().total, resident_bytes)]
-    limits += [MemoryLimit(str(path), size, resident_bytes) for path, size in read_cgroup_limits()]
+    mapped_bytes, data_bytes = _measure_base_usage()
+    limits = [MemoryLimit("the machine's memory", psutil.virtual_memory().total, RESIDENT_BYTES)]
+    limits += [MemoryLimit(str(path), size, RESIDENT_BYTES) for path, size in read_cgroup_limits()]
     for name, kind, used_bytes in (
         ("RLIMIT_AS (ulimit -v)", resource.RLIMIT_AS, mapped_bytes),
         ("RLIMIT_DATA (ulimit -d)", resource.RLIMIT_DATA, data_bytes),
