@@ -12,8 +12,9 @@ import asyncio
 import bisect
 import itertools
 import math
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 
+from hubfleet.archive.check_schedule import CheckSchedule
 from hubfleet.archive.copies import MAX_RETRY_HEARTBEATS, ArchiveCopies
 from hubfleet.archive.drain import PAGE_ROUND_COUNT, ArchiveDrain, ListRounds
 from hubfleet.archive.history import History
@@ -319,6 +320,13 @@ class Archive:
 
     async def _repair_old_rounds(self) -> None:
         context = self._context
+        schedule = CheckSchedule(
+            context.peer_id,
+            self._store.archived_rounds,
+            lambda: context.roster.admin_version,
+            lambda: self._replicas.failing_since,
+            context.ledger.round,
+        )
         while True:
             # Once a roster has removed a replica, its rounds have fewer copies until they are repaired.
             await context.roster_changed.wait(self.get_repair_interval() * context.rng.uniform(0.5, 1))
@@ -328,11 +336,12 @@ class Archive:
                     self._thin_check_time = get_time() + THIN_LINK_HEARTBEATS * context.heartbeat_interval
                     self._checked_replicas = {}
                 await self._replicas.probe_failing_peers(skips_thin_links)
-                rounds = self._list_own_rounds()
-                due_rounds = [
-                    item for item in rounds if not (skips_thin_links and self._may_defer_check(item))
-                ]
-                if underreplicated_rounds := await self._check_replicas(due_rounds):
+                groups = (
+                    [item for item in group if not (skips_thin_links and self._may_defer_check(item))]
+                    for part in schedule.iterate_due_rounds(self._list_own_rounds())
+                    for group in split_rounds(part)
+                )
+                if underreplicated_rounds := await self._check_replicas(groups, schedule):
                     await self._repair_underreplicated_rounds(underreplicated_rounds)
 
     def _list_assigned_replicas(self, round_number: int) -> list[int]:
@@ -358,10 +367,12 @@ class Archive:
             )
         )
 
-    async def _check_replicas(self, due_rounds: list[int]) -> dict[int, set[int]]:
+    async def _check_replicas(
+        self, groups: Iterable[list[int]], schedule: CheckSchedule
+    ) -> dict[int, set[int]]:
         """Have the replicas fetch what they lack. Return the replicas of each round below MIN_COPY_COUNT copies."""
         underreplicated_rounds, surplus_rounds = {}, []
-        for rounds in split_rounds(due_rounds):
+        for rounds in groups:
             results = await self._replicas.request_copies(
                 rounds, self._select_lasting_replicas, skips_failing=True
             )
@@ -371,6 +382,7 @@ class Archive:
                     underreplicated_rounds[number] = confirmed
                 elif self._is_surplus(number, states):
                     surplus_rounds.append(number)
+                schedule.record_result(number, states)
                 if self._crosses_thin_link(number):
                     self._checked_replicas[number] = confirmed
         self._surplus_rounds = surplus_rounds

@@ -1,10 +1,12 @@
 """This peer's archive copies: it confirms them to others, verifies them, fetches missing ones, and deletes them."""
 
 import asyncio
+import heapq
 import logging
 import math
 from collections.abc import Awaitable, Callable, Collection
 
+from hubfleet.archive.check_schedule import SAMPLE_ROUND_COUNT
 from hubfleet.archive.history import History
 from hubfleet.archive.pruning import Pruner
 from hubfleet.archive.queue import PAUSE_FACTOR, Job, PacedQueue
@@ -71,6 +73,8 @@ class ArchiveCopies:
         self._leases: dict[int, asyncio.Task[None]] = {}
         """For each peer that prepares this peer's removal, a task that runs while that removal can commit."""
         self._write_failure_time = -math.inf
+        self._sync_requests: set[int] = set()
+        self._syncs_changed = Signal()
         context.messenger.serve(KeepRounds, self._serve_keep_rounds)
         context.roster_changed.subscribe(self._on_roster_changed)
 
@@ -80,7 +84,7 @@ class ArchiveCopies:
             [
                 self._checks.run(self._changed),
                 self._fetches.run(self._changed),
-                self._store.sync_archive(),
+                self._sync_requested_rounds(),
                 self._verify_suspect_rounds(),
                 self._retry_failed_operations(),
                 self._report_hung_operations(),
@@ -92,6 +96,27 @@ class ArchiveCopies:
     def has_surplus_awaiting_commit(self) -> bool:
         """Whether the next commit unpins a copy that all its replicas have."""
         return self._has_inherited_surplus and self._is_awaiting_commit
+
+    async def _sync_requested_rounds(self) -> None:
+        """A start syncs only the newest rounds of an original store. The others follow when a check names them."""
+        store = self._store
+        count = len(store.unsynced_rounds) if store.is_copy else SAMPLE_ROUND_COUNT
+        self._sync_requests.update(heapq.nlargest(count, store.unsynced_rounds))
+        while True:
+            await self._syncs_changed.wait_until(lambda: self._sync_requests)
+            rounds, self._sync_requests = self._sync_requests, set()
+            await store.sync_archive(rounds)
+            self._syncs_changed.notify()
+
+    async def _wait_for_sync(self, rounds: Collection[int]) -> bool:
+        """Return whether the files of rounds are durable within one heartbeat."""
+        store = self._store
+        if unsynced_rounds := store.unsynced_rounds.intersection(rounds):
+            self._sync_requests |= unsynced_rounds
+            self._syncs_changed.notify()
+        return await self._syncs_changed.wait_until(
+            lambda: store.unsynced_rounds.isdisjoint(rounds), self._context.heartbeat_interval
+        )
 
     async def _expire_pins(self) -> None:
         """A full archive never reaches the last round of a pin, so unused pins then expire as after a restart."""
@@ -221,7 +246,7 @@ class ArchiveCopies:
 
     async def _serve_keep_rounds(self, sender: int, request: KeepRounds, payload: Buffer) -> Reply:
         self._store.check_responsive()
-        if request.max_age is None and not self._store.unsynced_rounds.isdisjoint(request.rounds):
+        if request.max_age is None and not await self._wait_for_sync(request.rounds):
             return [CopyState.PENDING] * len(request.rounds), b""
         context, start_time = self._context, get_time()
         deadline = start_time + (0.0 if request.max_age is None else context.heartbeat_interval)

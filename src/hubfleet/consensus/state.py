@@ -133,8 +133,6 @@ class DurableState:
         self.fence: Fence | None = None
         self.is_unused = False
         """The directory may be a re-imaged one, which only the fleet can tell (rule S10)."""
-        self.is_copy = False
-        """This process has started from a copy, whose files in archive/ may not be durable yet."""
         self.incarnation: int | None = 0
         self.is_activated = False
         self.is_unfenced_copy = False
@@ -179,7 +177,7 @@ class DurableState:
     @property
     def has_unsynced_copy(self) -> bool:
         """Whether the peer must not vote yet, since the operator may then delete the source of the copy."""
-        return self.is_copy and bool(self._store.unsynced_rounds)
+        return self._store.is_copy and bool(self._store.unsynced_rounds)
 
     @property
     def is_unregistered_copy(self) -> bool:

@@ -69,8 +69,8 @@ async def _sync_store(components: PeerComponents, sync_files: Callable[[Sequence
     ArchiveCopies syncs archive/ later, since a large one would delay the catch-up (promise P4).
     """
     state, store = components.state, components.store
-    state.is_copy = state.incarnation is None
-    subdirectories = [RECENT_DIRECTORY, UPDATE_DIRECTORY, *([ABANDONED_DIRECTORY] if state.is_copy else [])]
+    store.is_copy = state.incarnation is None
+    subdirectories = [RECENT_DIRECTORY, UPDATE_DIRECTORY, *([ABANDONED_DIRECTORY] if store.is_copy else [])]
 
     def sync_all_but_archive() -> None:
         sync_files(subdirectories)

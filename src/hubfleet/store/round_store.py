@@ -8,7 +8,7 @@ which counts as no copy until it is verified again. A damaged file leaves the in
 replaced or removed, since the error may be transient.
 
 An operator restores a round into archive/ with `cp`, which syncs nothing. So each verification syncs such a file, and
-so does sync_archive after each start.
+so does sync_archive before the first confirmation after each start.
 
 A model in rounds/ is whole, or derived from a delta (deltas.py), and callers need not know which. No removal of a round
 deletes a file of another model's chain. A model in archive/ is always whole.
@@ -18,7 +18,7 @@ import asyncio
 import errno
 import logging
 import math
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import AbstractAsyncContextManager, contextmanager, nullcontext, suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -88,6 +88,8 @@ class RoundStore:
         """The suspect rounds of which a read has failed without showing damage. Their files stay."""
         self.unsynced_rounds: set[int] = set()
         """The rounds that load has found in archive/, and that sync_archive has not reached."""
+        self.is_copy = False
+        """The whole directory may have been copied, so the peer votes only once unsynced_rounds is empty."""
         self.read_error_time = -math.inf
         """The time of the latest read error that is retried."""
         self.write_error_time = -math.inf
@@ -148,9 +150,9 @@ class RoundStore:
         async with self._record_lock:  # DurableState may already be writing a record.
             await self._disk.run(partial(self.files.remove_partial_files, self._decode_commit))
 
-    async def sync_archive(self) -> None:
-        """Sync the files of unsynced_rounds, after sync_directories. A round whose fsync fails becomes a suspect."""
-        for number in sorted(self.unsynced_rounds, reverse=True):
+    async def sync_archive(self, rounds: Iterable[int]) -> None:
+        """Sync those of rounds in unsynced_rounds, after sync_directories. One whose fsync fails becomes a suspect."""
+        for number in sorted(self.unsynced_rounds.intersection(rounds), reverse=True):
             names = [format_model_name(number, sha256) for sha256 in self.list_models(number)]
             try:
                 await self.run_on_disk(
