@@ -3,8 +3,8 @@
     python -m benchmarks.long_history --rounds 100000 --changes 10000 [--keep-rounds 100]
 
 The fleet commits its first rounds itself. The others are written into its stores while it is stopped, by the rules of
-the ledger, and every change is a pin. The last peer lacks the last ABSENT_ROUND_COUNT rounds. The last line on stdout is
-the result as JSON. journal/long-history.md has the results.
+the ledger, and every change is a pin. The last peer lacks the last ABSENT_ROUND_COUNT rounds.
+The last line on stdout is the result as JSON. journal/long-history.md has the results.
 """
 
 import argparse
