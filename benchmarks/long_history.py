@@ -190,7 +190,7 @@ def run_benchmark(arguments: argparse.Namespace, directory: Path) -> dict[str, A
         fleet.wait_until(lambda: fleet.has_round(0), "the founding")
         fleet.run_command("config set step=0")
         client = AdminClient.from_peer_directory(fleet.get_peer_directory(fleet.names[0]))
-        ledger = client.get_ledger()
+        ledger = client.get_whole_ledger()
         fleet.wait_until(lambda: fleet.has_round(ledger.round), "the first change")
         fleet.wait_until(lambda: len(client.get_holders(ledger.round)) >= 5, "its copies")
         model = client.get_model_file(ledger.round)

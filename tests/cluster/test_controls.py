@@ -279,5 +279,5 @@ def test_config_change_stores_only_its_own_values(create_workload):
     commit(fleet, "config", "set", "step=1")
     commit(fleet, "config", "unset", "step")
 
-    ledger = AdminClient.from_peer_directory(fleet.get_peer_directory(fleet.names[0])).get_ledger()
+    ledger = AdminClient.from_peer_directory(fleet.get_peer_directory(fleet.names[0])).get_whole_ledger()
     assert [len(entry.signed.data) < 200 for entry in ledger.changes] == [False, True, True]

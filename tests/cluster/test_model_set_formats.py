@@ -72,5 +72,5 @@ def test_header_above_the_size_of_a_change_can_be_restored(tmp_path):
         set_model(fleet, f"--round {other_round}", ["norm.mean"])
         set_model(fleet, "--file export.safetensors", ["norm.ema", "norm.mean"])
 
-        changes = fleet.clients[fleet.names[0]].get_ledger().changes
+        changes = fleet.clients[fleet.names[0]].get_whole_ledger().changes
         assert sum(len(entry.signed.data) for entry in changes) < 10_000

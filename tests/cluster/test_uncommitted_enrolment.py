@@ -33,7 +33,10 @@ def fleet(tmp_path):
 
 def enrol_concurrently(fleet, uncommitted_name, is_earlier_release=False):
     """Add south-1, and return a later directory for uncommitted_name with the same peer id."""
-    admin, ledger = AdminDirectory(fleet.directory / "fleet" / "admin"), fleet.clients["north-1"].get_ledger()
+    admin, ledger = (
+        AdminDirectory(fleet.directory / "fleet" / "admin"),
+        fleet.clients["north-1"].get_whole_ledger(),
+    )
     fleet.run_script(f"hubfleet members add --inventory {fleet.write_inventory('new.csv', ['south-1'])}")
     edit = RosterEdit(ledger.roster)
     address, api_address = fleet.addresses[uncommitted_name]

@@ -43,7 +43,7 @@ class Evaluator:
         return list_rounds()[:count]
 
     def list_pins(self):
-        return [entry.signed.decode().pins[ALL_SITES] for entry in self.client.get_ledger().changes]
+        return [entry.signed.decode().pins[ALL_SITES] for entry in self.client.get_whole_ledger().changes]
 
     @contextmanager
     def run_loop(self):

@@ -6,14 +6,13 @@ A failed set-up raises Violation or pytest's Failed, so that it is no expected f
 import asyncio
 from collections import Counter
 from dataclasses import replace
-from operator import methodcaller
 
 import msgspec
 import pytest
 
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.archive.space import compute_round_bytes
-from hubfleet.ledger.roster import ALL_SITES, Settings
+from hubfleet.ledger.roster import Settings
 from hubfleet.service.memory import WORKING_BYTES
 from simulator import Simulation, Site, connection, create_sites
 from simulator.large_fleet import scale_flow_control
@@ -128,18 +127,3 @@ def test_box_behind_nat_follows_an_upgrade_without_its_release_after_every_addre
         simulation.run_for(60.0)
 
         assert absent.installation.running == next_release
-
-
-@mark_known_issue("the change log has no snapshot, and a command cannot ask for only a part of it")
-def test_ledger_that_a_command_downloads_does_not_grow_with_each_replaced_pin():
-    with Simulation(create_config(create_sites(2, 1), training_time=1.0)) as simulation:
-        run_to_round(simulation, 2)
-        sizes = []
-        for _ in range(2):
-            for index in range(50):
-                round_number = commit_change(simulation, pins={ALL_SITES: 1 + index % 2})
-            simulation.wait_for_round(round_number, simulation.hosts)
-            genesis = simulation.call_peer(simulation.hosts[0], methodcaller("get_genesis"))
-            sizes.append(len(msgspec.msgpack.encode(genesis)))
-
-    assert sizes[1] < 1.1 * sizes[0]

@@ -106,7 +106,7 @@ class FakeClient(AdminClient):
         self.ledger.changes.append(CommittedChange(round_number, signed))
         self.ledger.roster = apply_changes(self.ledger.roster, self.ledger.changes[-1:])
 
-    def get_ledger(self) -> SimpleNamespace:
+    def get_ledger(self, first_hashed_round: int | None = None) -> SimpleNamespace:
         return self.ledger
 
     def get_status(self) -> SimpleNamespace:

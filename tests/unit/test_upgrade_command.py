@@ -48,16 +48,16 @@ def create_command(commit_count):
     command = Mock(as_json=True, commit_count=commit_count)
     members = tuple(Member(index, f"p{index}", "s0", "host:1") for index in range(3))
     command.ledger.roster = Roster(members, Settings())
-    command.ledger.changes, command.ledger.epoch.generation = [], 0
+    command.ledger.admin_changes, command.ledger.epoch.generation = [], 0
     command.client.get_releases.return_value = {member.name: READY for member in members}
     command.client.get_ledger.return_value = command.ledger
     command.admin.sign.return_value = bytes(64)
 
     def commit_change(upgrade):
-        if len(command.ledger.changes) == command.commit_count:
+        if len(command.ledger.admin_changes) == command.commit_count:
             raise UnavailableError("no quorum")
-        command.ledger.changes.append(Mock(**{"signed.decode.return_value.upgrade": upgrade}))
-        return len(command.ledger.changes)
+        command.ledger.admin_changes.append(Mock(**{"signed.decode.return_value.upgrade": upgrade}))
+        return len(command.ledger.admin_changes)
 
     command.commit_change = commit_change
     return command
@@ -83,7 +83,7 @@ def test_repeated_command_completes_a_decided_upgrade():
     for _ in range(2):
         upgrade_fleet.__wrapped__(command, "1.1.0")
 
-    steps = [entry.signed.decode().upgrade for entry in command.ledger.changes]
+    steps = [entry.signed.decode().upgrade for entry in command.ledger.admin_changes]
     assert [(decode_release(step), len(step)) for step in steps] == [
         (Release(1, 1, 0), size) for size in (6, 78)
     ]

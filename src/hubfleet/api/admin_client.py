@@ -13,6 +13,7 @@ from hubfleet.archive.symbol_counter import SymbolMargin
 from hubfleet.errors import HubfleetError, UnavailableError
 from hubfleet.ledger.change import SignedChange
 from hubfleet.ledger.genesis import Genesis
+from hubfleet.ledger.head import LedgerHead, decode_head
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.membership.bootstrap import StartOrder, StartResult, StartStatus
 from hubfleet.provisioning.renewal import Outcome, RenewCertificate
@@ -63,7 +64,13 @@ class AdminClient(ProbingClient):
         """Return the fleet's genesis, with the peer's current ledger as its checkpoint."""
         return self._exchange_msgpack("/v1/ledger", None, Genesis)
 
-    def get_ledger(self) -> Ledger:
+    def get_ledger(self, first_hashed_round: int | None = None) -> LedgerHead:
+        """The result has the record hashes from first_hashed_round on, and always that of the latest round."""
+        query = "" if first_hashed_round is None else f"?first_hashed_round={first_hashed_round}"
+        return self._decode_answer(self._send_request("GET", f"/v1/ledger/head{query}"), decode_head)
+
+    def get_whole_ledger(self) -> Ledger:
+        """Its size grows with the rounds and the changes."""
         return Ledger.from_genesis(self.get_genesis())
 
     def confirm_roster(self, version: int) -> None:
@@ -149,8 +156,11 @@ class AdminClient(ProbingClient):
     def _exchange_msgpack(self, target: str, body: object, response_type: type[ResultT]) -> ResultT:
         """POST body, or GET if it is None."""
         response = self._send_request("GET", target) if body is None else self._post_msgpack(target, body)
+        return self._decode_answer(response, msgspec.msgpack.Decoder(response_type).decode)
+
+    def _decode_answer(self, response: bytes, decode: Callable[[bytes], ResultT]) -> ResultT:
         try:
-            return msgspec.msgpack.decode(response, type=response_type)
+            return decode(response)
         except (ValueError, msgspec.DecodeError) as error:
             self._check_release()
             raise HubfleetError(f"the peer at {self.address} sent an invalid answer: {error}") from None

@@ -40,6 +40,7 @@ _QUERY_ROUTES = frozenset(
         "GET /v1/status",
         "HEAD /v1/status",
         "GET /metrics",
+        "GET /v1/ledger/head",
         "GET /v1/members",
         "GET /v1/sites",
         "GET /v1/recovery/survey",

@@ -20,7 +20,7 @@ from hubfleet.audit.checks import (
 from hubfleet.errors import ApiConnectionError, HubfleetError, NotFoundError, PrunedError, UnavailableError
 from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.change import RoundRange
-from hubfleet.ledger.ledger import Ledger
+from hubfleet.ledger.head import LedgerHead
 from hubfleet.views import ForkView, RoundView
 
 MAX_CONCURRENT_REQUESTS = 16
@@ -129,7 +129,7 @@ def _ask_peers(
     return sorted(claims, key=lambda claim: claim.peer), skipped_peers, forks
 
 
-def _check_against_roster(checker: LedgerChecker, view: RoundView, ledger: Ledger) -> list[Violation]:
+def _check_against_roster(checker: LedgerChecker, view: RoundView, ledger: LedgerHead) -> list[Violation]:
     """Check view with what the roster log says of its round, instead of what the view says."""
     roster = ledger.roster
     # A recovery adopts its own record, and may adopt that record's parent.
@@ -212,7 +212,7 @@ def _fetch_claim(client: AdminClient, name: str, round_number: int) -> RoundClai
     try:
         view = client.get_round(round_number)
     except (UnavailableError, NotFoundError, PrunedError):
-        if record_hash := client.get_ledger().find_record_hash(round_number):
+        if record_hash := client.get_ledger(round_number).find_record_hash(round_number):
             return RoundClaim(name, round_number, None, record_hash.hex())
         raise
     return RoundClaim(name, round_number, view.model_hash, view.record_hash)
@@ -245,7 +245,8 @@ def _check_history(
     model_count: int | None,
 ) -> list[RoundClaim]:
     """Add the checks of source's history to report, and return what source says of the rounds in claims."""
-    ledger = client.get_ledger()  # After the claims, so that it has the roster of each of their rounds.
+    # After the claims, so that it has the roster of each of their rounds.
+    ledger = client.get_ledger(min(claim.round for claim in (source, *claims)))
     first_round = ledger.roster.pruned_round_count
     if record_count is not None:
         first_round = max(first_round, source.round + 1 - record_count)

@@ -14,7 +14,7 @@ from hubfleet.cli.common import JsonOption, PeerDirectoryOption, escape_text, pr
 from hubfleet.errors import ApiConnectionError, ConfigurationError, HubfleetError, UnavailableError
 from hubfleet.ledger.change import SignedChange, sign_change
 from hubfleet.ledger.errors import ChangeRefusedError
-from hubfleet.ledger.ledger import Ledger
+from hubfleet.ledger.head import LedgerHead
 from hubfleet.membership.changes import STAGING_STEP, UPLOAD_STEP
 from hubfleet.membership.member_drain import DRAIN_STEP
 from hubfleet.provisioning.admin import AdminDirectory
@@ -91,7 +91,7 @@ class ChangeCommand:
         return self.admin
 
     @cached_property
-    def ledger(self) -> Ledger:
+    def ledger(self) -> LedgerHead:
         client, _ = self.client, self.signer  # A wrong path is reported even if the peer is off.
         return client.get_ledger()
 

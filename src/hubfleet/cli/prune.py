@@ -9,7 +9,7 @@ from hubfleet.cli.common import print_json
 from hubfleet.cli.option_groups import expand_option_groups
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.controls import check_prune, select_pins
-from hubfleet.ledger.ledger import Ledger
+from hubfleet.ledger.head import LedgerHead
 
 
 @expand_option_groups
@@ -52,7 +52,7 @@ def prune_rounds(
         )
 
 
-def choose_oldest_round(ledger: Ledger, before_round: int | None, keep_count: int | None) -> int:
+def choose_oldest_round(ledger: LedgerHead, before_round: int | None, keep_count: int | None) -> int:
     """Return the oldest round after pruning. Raises ConfigurationError for the latest or a pinned round."""
     oldest_round = ledger.round + 1 - keep_count if keep_count is not None else before_round or 0
     if oldest_round > ledger.round:

@@ -12,6 +12,7 @@ from hubfleet.cli.common import print_diagnostic, print_json, print_warning
 from hubfleet.cli.roster_warnings import iterate_nat_warnings, iterate_warnings
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.errors import ChangeRefusedError, InvalidSignatureError
+from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.round_ranges import parse_ranges
 from hubfleet.provisioning.enrolment import Enrolment
 from hubfleet.provisioning.roster_edit import RosterEdit
@@ -35,7 +36,7 @@ class RosterCommand(ChangeCommand):
         enrolment = None
         if edit.added:
             output_directory = output_directory or self.admin.default_output_directory
-            enrolment = Enrolment(self.admin, self.ledger, edit.added, output_directory)
+            enrolment = Enrolment(self.admin, self._fetch_whole_ledger(), edit.added, output_directory)
             enrolment.write_directories(members)
             fields["key_generations"] = enrolment.key_generations
         try:
@@ -60,6 +61,13 @@ class RosterCommand(ChangeCommand):
         self._print_result(
             round_number, updated, enrolment.publish_directories(print_warning) if enrolment else []
         )
+
+    def _fetch_whole_ledger(self) -> Ledger:
+        """Return the ledger for a new member. Only pins and config may separate it from self.ledger."""
+        ledger = self.client.get_whole_ledger()
+        if ledger.admin_changes != self.ledger.admin_changes:
+            raise ChangeRefusedError("the roster has changed meanwhile; run the command again")
+        return ledger
 
     def _print_result(self, round_number: int | None, updated: list[str], directories: list[Path]) -> None:
         edit, roster = self.edit, self.ledger.roster

@@ -25,7 +25,7 @@ def upgrade_fleet(command: ChangeCommand, version: Annotated[str, typer.Argument
             f"VERSION must be MAJOR.MINOR.PATCH above 0.0.0, such as 0.5.0, not {version!r}"
         )
     round_number, unready = None, list[str]()
-    steps = [b"", *(entry.signed.decode().upgrade for entry in command.ledger.changes)]
+    steps = [b"", *(entry.signed.decode().upgrade for entry in command.ledger.admin_changes)]
     current = max(map(decode_release, steps))
     if release < current:
         raise ChangeRefusedError(f"the fleet was upgraded to {current}, and cannot return to {release}")
@@ -51,7 +51,7 @@ def upgrade_fleet(command: ChangeCommand, version: Annotated[str, typer.Argument
 def _commit_order(command: ChangeCommand, release: Release) -> int | None:
     """Return the round of the order, or None if the peer has switched before it answered."""
     ledger = command.ledger = command.client.get_ledger()
-    if all(entry.signed.decode().upgrade != encode_decision(release) for entry in ledger.changes):
+    if all(entry.signed.decode().upgrade != encode_decision(release) for entry in ledger.admin_changes):
         raise ChangeRefusedError("a recovery has abandoned that decision")
     must_switch = command.client.get_status().release != str(release)
     try:

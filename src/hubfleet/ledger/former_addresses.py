@@ -7,7 +7,7 @@ from hubfleet.ledger.roster import Member, Roster
 def list_entries(first_roster: Roster, ledger: Ledger) -> list[Member]:
     """Return the entries of all rosters up to that of ledger, newest first."""
     entries = list(first_roster.members)
-    for change in ledger.changes:
+    for change in ledger.admin_changes:
         entries += change.signed.decode().members
     return entries[::-1]
 

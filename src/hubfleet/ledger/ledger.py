@@ -3,16 +3,14 @@
 Signatures are checked where a change arrives from outside the process: see PeerContext.verify_change.
 """
 
-import math
 from collections.abc import Sequence
 from dataclasses import dataclass
-from functools import cached_property, reduce
+from functools import reduce
 from typing import Self
 
 from hubfleet.ledger.ancestry import Ancestry
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap
 from hubfleet.ledger.change import (
-    Change,
     CommittedChange,
     SignedChange,
     apply_changes,
@@ -20,8 +18,8 @@ from hubfleet.ledger.change import (
     apply_new_change,
 )
 from hubfleet.ledger.controls import merge_config, select_config
-from hubfleet.ledger.epoch import FIRST_EPOCH, Epoch
 from hubfleet.ledger.genesis import Checkpoint, Genesis
+from hubfleet.ledger.head import LedgerHead, resolve_model_format
 from hubfleet.ledger.record import (
     Adjustment,
     Batch,
@@ -33,8 +31,7 @@ from hubfleet.ledger.record import (
     Rejection,
     ServerStep,
 )
-from hubfleet.ledger.replacement import ModelFormat, Replacement
-from hubfleet.ledger.roster import ALL_SITES, Config, Expiry, Roster
+from hubfleet.ledger.roster import ALL_SITES, Config, Roster
 from hubfleet.ledger.settled import SettledKeys
 from hubfleet.ledger.size_history import SizeHistory
 from hubfleet.ledger.snapshot import Snapshot, StoredCommit
@@ -45,34 +42,17 @@ from hubfleet.runtime.buffers import DIGEST_SIZE, compute_digest
 __all__ = ["Ledger", "Snapshot", "StoredCommit", "resolve_model_format"]
 
 
-def resolve_model_format(
-    genesis: Genesis, changes: Sequence[CommittedChange], round_number: float = math.inf
-) -> ModelFormat:
-    """Return the format of round_number. changes must have every replacement up to that round, in their order."""
-    for entry in reversed(changes):
-        if entry.round <= round_number and (replacement := entry.signed.decode().replacement):
-            if isinstance(replacement.format, ModelFormat):
-                return replacement.format
-            round_number = replacement.format
-    return ModelFormat(genesis.model_header, genesis.statistics, genesis.ties)
-
-
 @dataclass(frozen=True)
-class Ledger:
-    commit: Commit
+class Ledger(LedgerHead):
     settled: SettledKeys
-    roster: Roster
-    """The roster that decides the next round."""
-    ancestry: Ancestry
-    changes: tuple[CommittedChange, ...] = ()
+    changes: tuple[CommittedChange, ...]
     """Every change so far. The one at index i turns roster version i into version i + 1."""
-    unchanged_rounds: UnchangedRounds = UnchangedRounds()  # noqa: RUF009
 
     @classmethod
     def from_genesis(cls, genesis: Genesis) -> Self:
         """Return the ledger that a peer provisioned with genesis starts from."""
         commit = Commit(EncodedRecord.decode(genesis.record), 0)
-        ledger = cls(commit, SettledKeys(), genesis.roster, Ancestry(0))
+        ledger = cls(commit, genesis.roster, Ancestry(0), UnchangedRounds(), (), SettledKeys(), ())
         checkpoint = genesis.checkpoint
         return ledger.skip_to(checkpoint.snapshot, checkpoint.changes) if checkpoint else ledger
 
@@ -101,10 +81,26 @@ class Ledger:
         digests = settled.digest, roster.digest, unchanged_rounds.digest
         if (body.settled_digest, body.roster_digest, body.unchanged_digest) != digests:
             raise ValueError(f"the snapshot of round {body.round} does not match its record")
-        ledger = type(self)(commit, settled, roster, ancestry, self.changes + entries, unchanged_rounds)
+        ledger = self._build_descendant(commit, roster, ancestry, unchanged_rounds, settled, entries)
         if ancestry.digest != (body.ancestry_digest or ancestry.digest) or not ledger.may_descend_from(self):
             raise ValueError(f"the record of round {body.round} does not descend from round {self.round}")
         return ledger
+
+    def _build_descendant(
+        self,
+        commit: Commit,
+        roster: Roster,
+        ancestry: Ancestry,
+        unchanged_rounds: UnchangedRounds,
+        settled: SettledKeys,
+        entries: tuple[CommittedChange, ...],
+    ) -> Self:
+        admin_changes = self.admin_changes + tuple(
+            item for item in entries if item.signed.decode().needs_admin_key
+        )
+        return type(self)(
+            commit, roster, ancestry, unchanged_rounds, admin_changes, settled, self.changes + entries
+        )
 
     def _replay_changes(self, entries: Sequence[CommittedChange], last_legacy_round: int) -> Roster:
         """Return the roster after entries, each applied by the rules of the release that proposed its round.
@@ -132,14 +128,6 @@ class Ledger:
         return Checkpoint(self.to_snapshot(), self.changes)
 
     @property
-    def record(self) -> EncodedRecord:
-        return self.commit.record
-
-    @property
-    def round(self) -> int:
-        return self.commit.record.body.round
-
-    @property
     def started(self) -> int:
         """Bitmap of the peers known to have promised or voted."""
         return decode_bitmap(self.record.body.started) | self.commit.voters
@@ -153,26 +141,6 @@ class Ledger:
     def expected_peers(self) -> int:
         """Bitmap of the live peers of the latest record, or of the whole roster if it names none."""
         return self.record.live_peers or self.roster.bitmap
-
-    @property
-    def timeline_id(self) -> bytes:
-        """The Timeline.id of the latest recovery, or b"" if there was none."""
-        return self.roster.timeline.id if self.roster.timeline else b""
-
-    @cached_property
-    def recoveries(self) -> dict[bytes, CommittedChange]:
-        """The changes that `hubfleet recover` signed, by timeline id, the oldest first."""
-        entries = self.changes if self.roster.timeline else ()
-        return {timeline.id: entry for entry in entries if (timeline := entry.signed.decode().timeline)}
-
-    @property
-    def last_recovery(self) -> SignedChange | None:
-        timeline = self.roster.timeline
-        return self.changes[self.roster.get_version(timeline.first_round)].signed if timeline else None
-
-    @cached_property
-    def epoch(self) -> Epoch:
-        return self.last_recovery.decode().epoch if self.last_recovery else FIRST_EPOCH
 
     @property
     def last_change(self) -> LastChange | None:
@@ -193,49 +161,9 @@ class Ledger:
             else None
         )
 
-    def find_replacement(self, round_number: int) -> Replacement | None:
-        if round_number not in self.roster.replacement_rounds:
-            return None
-        return self.changes[self.roster.get_version(round_number)].signed.decode().replacement
-
-    def find_model_format(self, genesis: Genesis, round_number: float = math.inf) -> ModelFormat:
-        """Return the format of the model of round_number, by default of the latest."""
-        entries = [self.changes[self.roster.get_version(number)] for number in self.roster.replacement_rounds]
-        return resolve_model_format(genesis, entries, round_number)
-
     def is_resumed_after(self, round_number: int) -> bool:
-        later_changes = self.changes[self.roster.get_version(round_number + 1) :]
+        later_changes = (entry for entry in self.admin_changes if entry.round > round_number)
         return any(entry.signed.decode().is_paused is False for entry in later_changes)
-
-    @cached_property
-    def expiries(self) -> tuple[Expiry, ...]:
-        return self.roster.expiries + self.roster.settings.list_expiries(self.round)
-
-    @cached_property
-    def first_kept_rounds(self) -> tuple[int, ...]:
-        """For each of expiries, the round from which on it spares the rounds that are not in unchanged_rounds."""
-        rounds = self.unchanged_rounds.first_kept_rounds
-        if keep_rounds := self.roster.settings.keep_rounds:
-            rounds += (self.unchanged_rounds.find_first_kept_round(keep_rounds, self.round),)
-        return (*(expiry.stop_round for expiry in self.expiries[: len(self.expiries) - len(rounds)]), *rounds)
-
-    def is_pruned(self, round_number: int) -> bool:
-        """Return whether a prune or the retention settings have released the model of round_number, for good."""
-        if round_number < self.roster.pruned_round_count:
-            return True
-        # The multiples that an expiry has kept stay, unless store version 7 or earlier has replaced that expiry.
-        legacy_count = len(self.roster.expiries) - len(self.unchanged_rounds.first_kept_rounds)
-        for index, (expiry, first_round) in enumerate(
-            zip(self.expiries, self.first_kept_rounds, strict=True)
-        ):
-            if expiry.includes(round_number) and (
-                round_number < first_round or round_number in self.unchanged_rounds
-            ):
-                return round_number not in self.roster.pins.values()
-            is_multiple = expiry.keep_every and round_number % expiry.keep_every == 0
-            if is_multiple and round_number < expiry.stop_round and index >= legacy_count:
-                break
-        return False
 
     def find_config(self, base_round: int, site: str) -> Config:
         """Return the values of site as they were after base_round."""
@@ -252,16 +180,6 @@ class Ledger:
                     break
             config = reduce(merge_config, filter(None, reversed(patches)), config)
         return select_config(config, site)
-
-    def is_decided(self, change: Change) -> bool:
-        """Return whether change has committed, or never can."""
-        return change.is_superseded(self.roster) or self.round >= change.get_last_round(self.roster.version)
-
-    def find_record_hash(self, round_number: int) -> bytes | None:
-        """Return the hash of round_number on this branch, or None if it is later or precedes the ancestry."""
-        if round_number == self.round:
-            return self.record.hash
-        return self.ancestry.get_hashes(round_number, round_number + 1) or None
 
     def is_conflicting(self, round_number: int, record_hash: bytes) -> bool:
         """Return whether this branch is known to have another record than record_hash in round_number."""
@@ -402,4 +320,4 @@ class Ledger:
             unchanged_rounds = self._extend_unchanged_rounds(body.model, body.batches, roster)
         if unchanged_rounds.digest != body.unchanged_digest:
             raise ValueError(f"the record of round {body.round} commits to other unchanged rounds")
-        return type(self)(commit, settled, roster, ancestry, self.changes + entries, unchanged_rounds)
+        return self._build_descendant(commit, roster, ancestry, unchanged_rounds, settled, entries)

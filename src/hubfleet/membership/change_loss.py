@@ -33,7 +33,7 @@ def explain_refusal(ledger: Ledger, change: Change, loss: Loss) -> str | None:
     A round that an earlier change has accepted may have regained its copies, so it is exempt only as one of
     loss.absent_rounds. Because of that exemption, change may name only rounds of loss.
     """
-    earlier_ranges = list_abandoned_ranges(ledger.changes)
+    earlier_ranges = list_abandoned_ranges(ledger.admin_changes)
     exempt_rounds = {number for number in loss.absent_rounds if contains_round(earlier_ranges, number)}
     unavailable = [number for number in loss.unavailable_rounds if number not in exempt_rounds]
     rounds = [*unavailable, *loss.unplaced_rounds]

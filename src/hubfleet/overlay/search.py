@@ -86,7 +86,7 @@ class PeerSearch:
             return
         entries = (
             (member.id, change.round)
-            for change in reversed(context.ledger.changes)
+            for change in reversed(context.ledger.admin_changes)
             for member in change.signed.decode().members
         )
         recent = itertools.islice(entries, MAX_SEARCH_SIZE)

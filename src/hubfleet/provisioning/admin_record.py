@@ -9,7 +9,7 @@ import msgspec
 
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.epoch import FIRST_EPOCH, Epoch
-from hubfleet.ledger.ledger import Ledger
+from hubfleet.ledger.head import LedgerHead
 from hubfleet.provisioning.files import open_descriptor, replace_path
 
 RECORD_FILE_NAME = "record.json"
@@ -29,7 +29,7 @@ class AdminRecord(msgspec.Struct, frozen=True):
     """The highest epoch in which the peers have committed a round by their votes."""
 
     @classmethod
-    def from_ledger(cls, ledger: Ledger) -> Self:
+    def from_ledger(cls, ledger: LedgerHead) -> Self:
         epoch, timeline = ledger.epoch, ledger.roster.timeline
         has_commit = ledger.round > (timeline.first_round if timeline else 0)
         return cls(epoch.generation, (epoch, ledger.roster.version), epoch if has_commit else None)

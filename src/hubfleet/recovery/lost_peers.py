@@ -67,7 +67,7 @@ class LostPeerDialler:
         key = round_number, context.roster.digest
         if key not in self._moved_ids:
             addresses = {member.id: member.address for member in context.genesis.roster.members}
-            for entry in context.ledger.changes:
+            for entry in context.ledger.admin_changes:
                 if entry.round < round_number:
                     addresses |= {member.id: member.address for member in entry.signed.decode().members}
             moved_ids = {item.id for item in context.roster.members if addresses.get(item.id) != item.address}
@@ -77,7 +77,7 @@ class LostPeerDialler:
 
     def _find_outbound_only_sites(self, round_number: int) -> tuple[str, ...]:
         """Return those of the roster that decided round_number."""
-        for entry in reversed(self._context.ledger.changes):
+        for entry in reversed(self._context.ledger.admin_changes):
             if (
                 entry.round < round_number
                 and (sites := entry.signed.decode().outbound_only_sites) is not None

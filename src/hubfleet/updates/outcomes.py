@@ -120,7 +120,9 @@ class UpdateOutcomes:
     async def _was_open_at_prune(self, key: UpdateKey) -> bool:
         """Return whether the latest prune shows that no deleted record has settled key. Raises UnavailableError."""
         ledger = self._context.ledger
-        prune_round = max(entry.round for entry in ledger.changes if entry.signed.decode().pruned_round_count)
+        prune_round = max(
+            entry.round for entry in ledger.admin_changes if entry.signed.decode().pruned_round_count
+        )
         if key[1] < ledger.settled.lowest_open_base_round or prune_round < ledger.roster.get_last_round(
             key[1]
         ):
@@ -143,7 +145,7 @@ class UpdateOutcomes:
                 index = await self._history.query_record_replica(round_number, request, KeyIndex)
             except UnavailableError:
                 is_accepted = contains_round(
-                    list_abandoned_ranges(self._context.ledger.changes), round_number
+                    list_abandoned_ranges(self._context.ledger.admin_changes), round_number
                 )
                 if is_accepted and await self._history.is_record_absent(round_number):
                     return None

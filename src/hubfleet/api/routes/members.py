@@ -19,6 +19,7 @@ from hubfleet.errors import UnavailableError
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.change import SignedChange
 from hubfleet.ledger.errors import InvalidSignatureError
+from hubfleet.ledger.head import encode_head
 from hubfleet.membership.bootstrap import StartOrder
 from hubfleet.peer.peer import Peer
 from hubfleet.provisioning.renewal import MAX_BATCH_SIZE, Outcome, RenewalReply, RenewCertificate
@@ -53,6 +54,7 @@ class MemberRoutes:
             web.get("/v1/members", self.get_members),
             web.get("/v1/releases", self.get_releases, allow_head=False),
             web.get("/v1/ledger", self.get_ledger),
+            web.get("/v1/ledger/head", self.get_ledger_head),
             web.post("/v1/changes", self.submit_change),
             web.post("/v1/changes/model", self.add_model),
             web.post("/v1/certificates", self.relay_renewals),
@@ -96,6 +98,12 @@ class MemberRoutes:
 
     async def get_ledger(self, request: web.Request) -> web.Response:
         return create_msgpack_response(await self._peer.get_genesis())
+
+    async def get_ledger_head(self, request: web.Request) -> web.Response:
+        text = read_query(request, ("first_hashed_round",)).get("first_hashed_round", str(MAX_ROUND_NUMBER))
+        first_round = parse_integer("first_hashed_round", text, 0, MAX_ROUND_NUMBER, BadRequestError)
+        body = encode_head(await self._peer.get_ledger(), first_round)
+        return web.Response(body=body, content_type="application/octet-stream")
 
     async def submit_change(self, request: web.Request) -> web.Response:
         query = read_query(request, ("wait", "skip_hand_over", "repeated"))
