@@ -118,3 +118,15 @@ def test_single_copy_that_vanishes_during_a_restart_is_found_by_a_sample(simulat
         ROUND_COUNT / SAMPLE_COUNT * CHECK_SECONDS,
         "the repair",
     )
+
+
+def test_restart_of_a_replica_with_a_slow_disk_causes_no_check_of_all_rounds(simulation, request_sizes):
+    host = simulation.hosts[1]
+    host.kill()
+    host.start()
+    simulation.run_for(1.0)
+    host.set_extra_disk_latency(0.3)
+
+    simulation.run_for(3 * CHECK_SECONDS)
+
+    assert SAMPLE_COUNT / 2 <= max(request_sizes) <= 3 * (SAMPLE_COUNT + NEWEST_COUNT)

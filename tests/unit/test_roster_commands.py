@@ -192,6 +192,7 @@ def test_committed_change_reports_the_directories_that_cannot_be_renamed(
 
     command = members.RosterCommand(tmp_path, tmp_path, as_json=True)
     command.admin, command.ledger, command.edit = admin, ledger, edit
+    command.client = Mock(**{"get_whole_ledger.return_value": ledger})
     command.commit_change = Mock(return_value=1)
     monkeypatch.setattr(os, "rename", rename_until_full)
 

@@ -54,6 +54,13 @@ class CheckSchedule:
         """A replica that has confirmed the round, and is unreachable now, needs nothing during its grace period."""
         answers = [state for state in states.values() if state != CopyState.UNREACHABLE]
         was_settled = self._states[round_number] != _RoundState.UNSETTLED
+        failing_peers = self._get_failing_peers()
+        if any(
+            state == CopyState.UNREACHABLE and item not in failing_peers for item, state in states.items()
+        ):
+            # That replica has answered, but cannot tell yet.
+            self._states[round_number] = _RoundState.DUE if was_settled else _RoundState.UNSETTLED
+            return
         is_settled = (
             self._peer_id in states
             and set(answers) == {CopyState.KEPT}

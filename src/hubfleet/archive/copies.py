@@ -246,14 +246,17 @@ class ArchiveCopies:
 
     async def _serve_keep_rounds(self, sender: int, request: KeepRounds, payload: Buffer) -> Reply:
         self._store.check_responsive()
+        # A periodic check takes PENDING for a missing copy, and then asks about the whole archive.
+        is_periodic = request.max_age is None and not request.is_urgent
+        unknown_states = [CopyState.UNREACHABLE if is_periodic else CopyState.PENDING] * len(request.rounds)
         if request.max_age is None and not await self._wait_for_sync(request.rounds):
-            return [CopyState.PENDING] * len(request.rounds), b""
+            return unknown_states, b""
         context, start_time = self._context, get_time()
         deadline = start_time + (0.0 if request.max_age is None else context.heartbeat_interval)
         if not await context.ledger_changed.wait_until(
             lambda: context.ledger.round >= request.branch.round, deadline - start_time
         ):
-            return [CopyState.PENDING] * len(request.rounds), b""
+            return unknown_states, b""
         self._history.check_branch(request.branch)
         if request.is_pinned:
             last_round = context.ledger.round + count_valid_rounds(context.settings)
