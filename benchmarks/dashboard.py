@@ -31,6 +31,7 @@ from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Batch, Commit, EncodedRecord, Rejection, Update
 from hubfleet.ledger.roster import Member, Roster, Settings
+from hubfleet.ledger.round_report import RoundReport
 from hubfleet.runtime.tasks import Signal
 from testbed.scenario import FleetTable, build_sites
 
@@ -111,7 +112,11 @@ class GeneratedMonitor:
         inputs = SimpleNamespace(submitted_ids=tuple(ledger.roster.by_site), metrics=record.body.metrics)
         start_time = time.process_time()
         timing = SimpleNamespace(
-            ledger=ledger, commit_time=self._time, open_time=open_time, outage_seconds=0.0
+            ledger=ledger,
+            settings=Settings(),
+            commit_time=self._time,
+            open_time=open_time,
+            outage_seconds=0.0,
         )
         recorder = RoundRecorder(timing, None, self._time)
         recorder.parent_accept_seconds = 1.0
@@ -141,7 +146,10 @@ class GeneratedMonitor:
         fleet_status = FleetStatus(ledger.round + 1, live_peers, live_peers, tuple(notices))
         start_time = time.perf_counter()
         recent_rounds = self._round_log.list_entries(RECENT_ROUND_COUNT)
-        observation = Observation(status, ledger, fleet_status, None, 0.0, 0.0, recent_rounds=recent_rounds)
+        report = RoundReport.decode(ledger.record.body.report)
+        observation = Observation(
+            status, ledger, fleet_status, None, 0.0, 0.0, recent_rounds=recent_rounds, outage_report=report
+        )
         overview = build_overview(observation, self._round_log, ())
         self.build_seconds.append(time.perf_counter() - start_time)
         return overview

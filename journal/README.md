@@ -5,6 +5,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 
 ## Rounds, hubs and voting
 
+- [`evaluated_round` was wrong in a round with a late update](evaluated-round-of-late-updates.md)
 - [`model set --file` through a slow box stopped all commits](model-set-stopped-all-commits.md)
 - [A batch that returned to its relay was rounded twice](returned-batch-was-rounded-twice.md)
 - [A coordinator without space for vectors stayed a hub](full-coordinator-stayed-a-hub.md)
@@ -496,7 +497,9 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A part of the data directory that could not be written went unreported](partial-write-failures-unreported.md)
 - [A peer that could not publish its model called itself healthy](own-disk-error-hidden.md)
 - [A periodic export failed for good](export-without-attribute.md)
+- [A round named a healthy site, or none, for a dead site or a stopped majority](round-blamed-a-healthy-site.md)
 - [A round with a large config could not be exported](export-with-a-large-config.md)
+- [A site that restarted without its trainer was "healthy, still training"](site-without-a-trainer-was-healthy.md)
 - [A site with full disks was called unreachable just after a commit](full-disks-shown-as-unreachable.md)
 - [A trainer's NaN put a traceback into the log](nan-logged-a-traceback.md)
 - [A trainer's progress bar corrupted log entries](progress-bar-in-log-lines.md)
@@ -525,6 +528,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [The dashboard and `status` stated false things around a pause or a restart](dashboard-false-states.md)
 - [The dashboard marked ordinary values, and missed an infinite loss](dashboard-marked-ordinary-values.md)
 - [The dashboard omitted pins and rollbacks](dashboard-omitted-pins-and-rollbacks.md)
+- [The empty round of a change counted as a round in which every trainer failed](change-rounds-in-monitoring.md)
 - [The manual contradicted itself, and few of its examples ran in tests](manual-contradicted-itself.md)
 - [The manual's evaluator loop rolled production back](evaluator-loop-rolled-production-back.md)
 - [Which site and phase a round waited for](round-reports.md)
@@ -535,6 +539,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 
 ## Speed, scale and learning
 
+- ["Down since" was minutes early, or named running boxes](outage-start-times.md)
 - [8-bit batches](eight-bit-batches.md)
 - [`error_bounds` understated a tensor with one changed value](errors-of-few-values.md)
 - [A damaged model was kept for readers that it could not serve](damaged-model-kept-for-readers.md)
@@ -555,6 +560,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Four kinds of Flower app passed the check and trained another model](flower-rules-beyond-the-probe.md)
 - [Hung disks in one site delay an acknowledgement (open)](hung-disks-in-one-site.md)
 - [Leads from the tests of the faster round](leads-from-the-faster-round.md)
+- [Misleading output of `status`, `sites` and `members`, and a counter that fell](misleading-command-output.md)
 - [No ping found a starved hub or relay](starved-peers.md)
 - [One flipped bit stalled a round of a bare quorum](changed-parent-in-a-bare-quorum.md)
 - [Release 0.5.0 on separate machines](streaming-on-4000-peers.md)

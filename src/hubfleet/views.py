@@ -126,7 +126,7 @@ class RoundView(msgspec.Struct, frozen=True):
     is_recovered: bool = False
     """`hubfleet recover` adopted the round, so it has no voters."""
     evaluated_round: int | None = None
-    """The parent, whose model the evaluation metrics describe: trainers evaluate what they receive."""
+    """The round whose model the evaluation metrics describe, normally the parent. None if they mix several."""
     is_replaced: bool = False
     """`hubfleet model set` chose the model: that of source_round, or else a file."""
     source_round: int | None = None

@@ -78,7 +78,8 @@ def test_status_of_waiting_reimaged_peers_names_a_remedy_that_prevents_a_second_
     fleet.start(first)
     wait_until(lambda: workload.get_status(first).is_fleet_unfounded, f"{first} waits")
 
-    remedy = "stop this peer, delete its unused data/ and start it"
+    remedy = "stop this peer and see docs/runbooks.md"
+    assert "delete its unused `data/`" in (Path(__file__).parents[2] / "docs" / "runbooks.md").read_text()
     assert remedy in run_through_peer(fleet, first, "status").stdout
     fleet.stop(first)
     shutil.rmtree(fleet.stores[first].path)

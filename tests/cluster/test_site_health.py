@@ -25,9 +25,9 @@ def test_peers_without_a_trainer_are_named_until_they_submit(create_workload):
 
     def has_expected_diagnosis():
         overview = fetch_overview(workload)
-        return overview.health.problems == [f"no recent update: {', '.join(idle_names)}"] and [
-            site.state for site in overview.sites
-        ] == ["healthy", "degraded", "degraded"]
+        return overview.health.problems == [
+            f"no trainer since the peer's start: {', '.join(idle_names)}"
+        ] and [site.state for site in overview.sites] == ["healthy", "degraded", "degraded"]
 
     workload.run_rounds(2, whole + partial[:1])
     wait_until(has_expected_diagnosis, "the diagnosis")

@@ -1,5 +1,6 @@
 """The commands, probes and metrics that show which site is the problem, on real processes."""
 
+import re
 import time
 
 import pytest
@@ -97,6 +98,7 @@ def test_probes_and_check_follow_a_fleet_from_healthy_to_stalled(create_workload
 
     def lists_outages():
         result = run_command("status", "--peer-directory", path)
-        return result.returncode == 0 and f"{fleet.names[1]}, {fleet.names[2]} since 20" in result.stdout
+        patterns = (rf"(?m)^unreachable .*{name}[^;\n]* last heard 20" for name in fleet.names[1:3])
+        return result.returncode == 0 and all(re.search(item, result.stdout) for item in patterns)
 
     wait_until(lists_outages, "the status lists both outages")

@@ -261,7 +261,6 @@ def test_peer_that_is_slow_to_answer_a_new_liveness_check_is_not_unreachable_yet
         assert fleet.fetch_health(observer).problems == [f"unreachable peers: {slow_host.name}"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lag counts the empty round of a change")
 def test_no_site_is_lagging_after_the_empty_round_of_a_change():
     with run_fleet(2, 2, 1, round_period=60.0, training_time=30.0, collect_timeout=50.0) as fleet:
         settings = Settings(round_period=61.0, collect_timeout=50.0, update_limits=False)

@@ -3,6 +3,7 @@
 import asyncio
 import math
 from collections import Counter
+from functools import partial
 
 import msgspec
 import pytest
@@ -155,7 +156,6 @@ def test_round_includes_an_outage_although_the_first_coordinator_after_it_is_rep
         assert times.duration_seconds == pytest.approx(times.time - parent.time, abs=1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no message marks a commit time as an estimate")
 def test_round_includes_an_outage_although_its_coordinator_has_downloaded_the_parent():
     with run_fleet(3, 2, 2, training_time=5.0, round_period=0.0) as fleet:
         simulation = fleet.simulation
@@ -245,7 +245,8 @@ def test_outage_keeps_its_start_across_restarts_of_the_fleet_and_ends_with_the_r
         assert fetch_sites(fleet, observer, 3)["s0"].down_since == {first.name: down_since[first.name]}
         assert fetch_sites(fleet, observer, 3)["s0"].included_share == pytest.approx(2 / 3)
         for has_all_sites, expected in ((True, down_since), (False, {})):
-            families = {item.name: item for item in RoundMetrics(observer.peer, has_all_sites).collect()}
+            collect_metrics = partial(list, RoundMetrics(observer.peer, has_all_sites).collect())
+            families = {item.name: item for item in observer.loop.call_now(collect_metrics)}
             samples = families["hubfleet_peer_down_since_timestamp_seconds"].samples
             assert {sample.labels["peer"]: sample.value for sample in samples} == expected
         first.start()
@@ -263,7 +264,8 @@ def test_restarted_minority_lists_the_sites_from_the_records_that_it_has():
         sites = fetch_sites(fleet, host, 30)
 
         assert sites["s0"].round_count == host.ledger.round - 25 and sites["s0"].included_share == 1
-        assert list(sites["s0"].down_since.values()) == pytest.approx([stop_time] * 5, abs=15, rel=0)
+        assert sites["s0"].down_since == {}, "a peer without a quorum cannot know that they are down"
+        assert list(sites["s0"].last_heard.values()) == pytest.approx([stop_time] * 5, abs=15, rel=0)
 
 
 def test_fleet_without_any_update_is_not_healthy():

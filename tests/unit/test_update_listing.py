@@ -3,12 +3,15 @@
 from types import SimpleNamespace
 from unittest.mock import Mock
 
+import msgspec
 import pytest
 
-from hubfleet.api.monitoring.views import RoundTimes
+from hubfleet.api.monitoring.statistics import RoundEntry
+from hubfleet.api.monitoring.views import RoundSummary, RoundTimes
 from hubfleet.cli import history
 from hubfleet.cli.history import _fetch_updates
 from hubfleet.errors import UnavailableError
+from hubfleet.ledger.round_report import RoundReport
 from hubfleet.views import RejectedUpdate, RoundView
 
 
@@ -76,7 +79,10 @@ def test_missing_round_is_an_error_after_the_other_rounds_are_listed(command, as
 
 @pytest.mark.parametrize(("seconds", "expected"), [(0.04, None), (0.06, "north in disseminate")])
 def test_round_names_no_site_for_a_phase_that_is_printed_as_zero(seconds, expected):
-    times = RoundTimes(1.0, seconds, {"disseminate": seconds}, "disseminate", ["north"])
+    report = RoundReport(1.0, {"disseminate": round(1000 * seconds)}, last_sites={"disseminate": ("north",)})
+    entry = RoundEntry(RoundSummary(1, 0, 0, 0, 0, {}), 0, 0, 0, (), msgspec.msgpack.encode(report), False)
+    times = entry.compute_times(None)
+    assert bool(times.waited_for) == bool(expected), "the dashboard and the metrics read this field"
     cells = history._format_round(RoundView(1, "", "", "", [], [], {}, [], []), times)
 
     assert dict(zip(history.ROUND_COLUMNS, cells, strict=True))["WAITED FOR"] == expected

@@ -10,7 +10,9 @@ from prometheus_client.registry import Collector
 
 from hubfleet.aggregation.vector_store import VectorKind
 from hubfleet.api.monitoring.diagnosis import is_locked_out, list_absent_sites
-from hubfleet.api.monitoring.statistics import RoundEntry, compute_down_times, compute_site_statistics
+from hubfleet.api.monitoring.statistics import RoundEntry, compute_outages, compute_site_statistics
+from hubfleet.api.monitoring.views import RoundTimes, SiteStatistics
+from hubfleet.coordinator.outages import estimate_report_shift
 from hubfleet.ledger.round_report import RoundReport
 from hubfleet.peer.peer import Peer
 from hubfleet.runtime.tasks import get_time
@@ -26,28 +28,39 @@ _SITE_METRICS = (
     ("late_share", "site_late_ratio", "Share of the site's peers with an included late update."),
     ("max_arrival_seconds", "site_arrival_seconds", "From the opening until the site's last batch."),
     ("last_count", "site_last", "1 if the site arrived last, or the round closed without it."),
-    ("wan_sent_bytes", "site_wan_sent_bytes_total", "Frame bytes sent to other sites."),
-    ("wan_received_bytes", "site_wan_received_bytes_total", "Frame bytes received from other sites."),
 )
 
 
 class RoundMetrics(Collector):
-    """The latest record's phases, and its figures for this peer's site or for all sites."""
+    """The latest trained round's phases, and its figures for this peer's site or for all sites."""
 
     def __init__(self, peer: Peer, has_all_sites: bool) -> None:
         self._components = peer.components
+        self._history = peer.training_history
         self._has_all_sites = has_all_sites
 
+    def _compute_statistics(self, entries: list[RoundEntry], names: set[str]) -> list[SiteStatistics]:
+        """Each site gets the newest of entries that has an update of it, or else the oldest."""
+        roster, sites = self._components.context.roster, {}
+        for entry in entries:
+            for site in compute_site_statistics(roster, [entry], RoundReport(), names):
+                if site.max_arrival_seconds is not None or not entry.summary.change:
+                    sites[site.name] = site
+        return list(sites.values())
+
     def collect(self) -> Iterator[Metric]:
-        record, roster = self._components.context.ledger.record, self._components.context.roster
-        report = RoundReport.decode(record.body.report)
-        entry = RoundEntry.from_record(record)
-        times = entry.compute_times(self._components.follower.accept_seconds)
-        names = roster.by_site.keys() & (
-            report.sites if self._has_all_sites else [self._components.context.member.site]
-        )
-        sites = compute_site_statistics(roster, [entry], RoundReport(), names)
-        outages = compute_down_times(report, roster, None).items()
+        context, history = self._components.context, self._history
+        roster, report = context.roster, RoundReport.decode(history.encoded_report)
+        entries = list(map(RoundEntry.from_record, history.records))
+        times = entries[-1].compute_times(history.accept_seconds) if entries else RoundTimes()
+        names = roster.by_site.keys() & (report.sites if self._has_all_sites else [context.member.site])
+        sites = self._compute_statistics(entries, names)
+        # A site has no total until it first reports one, also after a recovery.
+        totals = [(site, item) for site, item in report.sites.items() if site in names and item.sent_bytes]
+        outage_report = RoundReport.decode(context.ledger.record.body.report)
+        clock_offset = context.get_unix_time() - get_time()
+        clock_shift = estimate_report_shift(outage_report, self._components.follower, clock_offset)
+        down_since, last_heard = compute_outages(outage_report, roster, clock_shift)
         samples: dict[tuple[str, ...], list[tuple[Any, ...]]] = {
             ("round_phase_seconds", "Duration of a phase.", "phase"): [*times.phase_seconds.items()],
             ("round_waited_for", "1 for a site that ended the slowest phase.", "phase", "site"): [
@@ -56,10 +69,22 @@ class RoundMetrics(Collector):
             ("site_metric", "Mean of a training metric.", "site", "name"): [
                 (site.name, *item) for site in sites for item in site.metrics.items()
             ],
-            ("peer_down_since_timestamp_seconds", "When a round last heard the peer.", "site", "peer"): [
-                (site, name, time) for name, time in outages if (site := roster.by_name[name].site) in names
+            ("site_wan_sent_bytes_total", "Frame bytes sent to other sites.", "site"): [
+                (site, item.sent_bytes) for site, item in totals
+            ],
+            ("site_wan_received_bytes_total", "Frame bytes received from other sites.", "site"): [
+                (site, item.received_bytes) for site, item in totals
             ],
         }
+        for name, description, outages in (
+            ("down_since", "When the peer left the fleet.", down_since),
+            ("last_heard", "When an absent peer was last heard, if it may have left later.", last_heard),
+        ):
+            samples[f"peer_{name}_timestamp_seconds", description, "site", "peer"] = [
+                (site, peer, time)
+                for peer, time in outages.items()
+                if (site := roster.by_name[peer].site) in names
+            ]
         for field, name, description in _SITE_METRICS:
             samples[name, description, "site"] = [(site.name, getattr(site, field)) for site in sites]
         for (name, description, *labels), rows in samples.items():
@@ -168,7 +193,11 @@ class PeerMetrics(Collector):
         )
         staleness = max(0, ledger.round - min(base_rounds, default=ledger.round))
         return [
-            ("round_updates", "Updates in the latest record.", len(ledger.record.updates)),
+            (
+                "round_updates",
+                "Updates in the latest record that is not the empty one of a change.",
+                len(records[-1].updates) if (records := self._peer.training_history.records) else None,
+            ),
             (
                 "absent_sites",
                 "Sites that missed the latest record's liveness check.",

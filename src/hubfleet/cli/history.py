@@ -53,7 +53,9 @@ ROUND_COLUMNS = {
     **{name.upper(): len(name) for name in ("seconds", *PHASES)},
     "WAITED FOR": 24,
     "HUBS": 28,
-    "METRICS (evaluation is of ROUND - 1)": 0,
+    "CHANGE": 30,
+    "EVALUATED": 9,
+    "METRICS": 0,
 }
 """With their widths under --follow."""
 ROUND_ATTRIBUTE = "user.hubfleet.round"
@@ -101,7 +103,7 @@ def list_rounds(
     ] = False,
     as_json: JsonOption = False,
 ) -> None:
-    """List committed rounds with their times, hubs and metrics. Evaluation metrics describe the parent's model."""
+    """List committed rounds with their times, hubs and metrics. Evaluation metrics describe the rounds in EVALUATED."""
     client = ProbingClient.from_peer_directory(peer_directory)
     missing_rounds: list[int] = []
 
@@ -150,8 +152,7 @@ def _follow_rounds(
 def _format_round(view: RoundView, times: RoundTimes) -> tuple[object, ...]:
     """Return the cells of ROUND_COLUMNS."""
     seconds = times.phase_seconds
-    has_waited = times.slowest_phase and times.waited_for and round(seconds[times.slowest_phase], 1) > 0
-    causes = [f"{format_list(times.waited_for, 3)} in {times.slowest_phase}"] if has_waited else []
+    causes = [f"{format_list(times.waited_for, 3)} in {times.slowest_phase}"] if times.waited_for else []
     if times.failed_sites and times.slowest_phase != "failover":
         causes.append(f"{format_list(times.failed_sites, 3)} in failover")
     durations = times.duration_seconds, *map(seconds.get, PHASES)
@@ -166,8 +167,17 @@ def _format_round(view: RoundView, times: RoundTimes) -> tuple[object, ...]:
         *(None if value is None else f"{value:.1f}" for value in durations),
         "; ".join(causes) or None,
         format_list(view.hubs, 2) or None,
+        times.change,
+        _format_evaluated_rounds(view) if view.metrics else None,
         format_metrics(view.metrics) or None,
     )
+
+
+def _format_evaluated_rounds(view: RoundView) -> str | None:
+    if view.evaluated_round is not None:
+        return str(view.evaluated_round)
+    base_rounds = [update.base_round for update in view.updates]
+    return f"{min(base_rounds)}-{max(base_rounds)}" if base_rounds else None
 
 
 def list_updates(

@@ -29,6 +29,7 @@ from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.provisioning.inventory import read_inventory
 from hubfleet.provisioning.validation import SITE_COLUMNS, InventoryRow
+from hubfleet.runtime.text import format_list
 from hubfleet.upgrade.survey import ReleaseReport
 
 SURVEY_SECONDS = 8.0
@@ -94,9 +95,12 @@ def list_members(
         for report in [reports[item.name]]
     ]  # fmt: skip
     print_table([(*header, "RELEASE", "STAGED", "TRAINER"), *rows])
+    names_by_error = defaultdict[str, list[str]](list)
     for item in members:
         if error := reports[item.name].staging_error:
-            print_warning(escape_text(f"{item.name}: {error}"))
+            names_by_error[error].append(item.name)
+    for error, names in names_by_error.items():
+        print_warning(escape_text(f"{format_list(names)}: {error}"))
     print(
         f"Roster version {view.roster_version} at round {view.round}: {len(view.members)} members, "
         f"quorum {view.quorum_size}."

@@ -1,15 +1,22 @@
 """The sites command."""
 
-import statistics
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from hubfleet.api.client.probing_client import ProbingClient
-from hubfleet.api.monitoring.views import DEFAULT_SITE_ROUND_COUNT, MAX_SITE_ROUND_COUNT, SiteView
+from hubfleet.api.monitoring.diagnosis import format_count
+from hubfleet.api.monitoring.site_comparison import compare_sites
+from hubfleet.api.monitoring.views import (
+    DEFAULT_SITE_ROUND_COUNT,
+    MAX_SITE_ROUND_COUNT,
+    ColumnComparison,
+    SiteView,
+)
 from hubfleet.cli.common import JsonOption, PeerDirectoryOption, print_diagnostic, print_json, print_table
 from hubfleet.cli.status import describe_outages
+from hubfleet.runtime.text import format_list
 
 _COLUMNS = {
     "INCLUDED": ("included_share", 1, "{:.0%}"),
@@ -35,32 +42,37 @@ def list_sites(
     sites = ProbingClient.from_peer_directory(peer_directory).list_sites(last)
     if sites[0].round_count < last:
         print_diagnostic(f"note: the figures cover {sites[0].round_count} of the last {last} rounds")
+    if (metric_round_count := sites[0].metric_round_count) < sites[0].round_count:
+        print_diagnostic(
+            f"note: the metrics cover the {format_count(metric_round_count, 'round')} since `model set`"
+        )
     if as_json:
         for site in sites:
             print_json(site)
         return
     columns: list[list[object]] = [
-        ["SITE", *(site.name for site in sites), "(median)", "(extreme)"],
+        ["SITE", *(site.name for site in sites), "(median)", "(unusual)"],
         ["STATE", *(site.state for site in sites), "", ""],
-        ["HEARD", *(f"{site.heard_peer_count}/{site.peer_count}" for site in sites), "", ""],
+        ["HEARD", *map(_format_heard_count, sites), "", ""],
     ]
+    comparison = compare_sites(sites)
     for title, (field, unit, template) in _COLUMNS.items():
-        columns.append(_build_column(title, sites, [getattr(site, field) for site in sites], unit, template))
-    for name in sorted({name for site in sites for name in site.metrics}):
-        columns.append(_build_column(name, sites, [site.metrics.get(name) for site in sites], 1, "{:.4g}"))
-    columns.append(["DOWN", *(describe_outages(site.down_since) for site in sites), "", ""])
+        values = [getattr(site, field) for site in sites]
+        columns.append(_build_column(title, values, comparison.fields[field], unit, template))
+    for name, column in comparison.metrics.items():
+        columns.append(_build_column(name, [site.metrics.get(name) for site in sites], column, 1, "{:.4g}"))
+    columns.append(["UNREACHABLE", *map(describe_outages, sites), "", ""])
     print_table(zip(*columns, strict=True))
 
 
+def _format_heard_count(site: SiteView) -> str:
+    return f"{'?' if site.state == 'unknown' else site.heard_peer_count}/{site.peer_count}"
+
+
 def _build_column(
-    title: str, sites: list[SiteView], values: list[float | None], unit: float, template: str
+    title: str, values: list[float | None], comparison: ColumnComparison, unit: float, template: str
 ) -> list[object]:
-    """The last two cells are the median, and the site that is farthest above it, or for some columns from it."""
-    known = {site.name: value for site, value in zip(sites, values, strict=True) if value is not None}
-    median = statistics.median(known.values()) if known else None
-    is_two_sided = title == "INCLUDED" or title not in _COLUMNS
-    unusual = max(
-        known, key=lambda name: abs(known[name] - (median or 0)) if is_two_sided else known[name], default=""
-    )
-    cells = [None if value is None else template.format(value / unit) for value in (*values, median)]
-    return [title, *cells, None if known.get(unusual) == median else unusual]
+    cells = [
+        None if value is None else template.format(value / unit) for value in (*values, comparison.median)
+    ]
+    return [title, *cells, format_list(comparison.unusual_sites, 3) or None]

@@ -1,7 +1,6 @@
 """The status and dashboard commands."""
 
 import time
-from collections.abc import Mapping
 from pathlib import Path
 from typing import Annotated
 
@@ -9,7 +8,7 @@ import typer
 
 from hubfleet.api.client.probing_client import ProbingClient
 from hubfleet.api.monitoring.access import build_dashboard_url
-from hubfleet.api.monitoring.views import Health
+from hubfleet.api.monitoring.views import Health, SiteView
 from hubfleet.cli.common import JsonOption, PeerDirectoryOption, escape_text, print_json, print_table
 from hubfleet.cli.disk_forecast import describe_disk
 from hubfleet.provisioning.peer_directory import PeerDirectory
@@ -20,12 +19,16 @@ def format_time(unix_time: float) -> str:
     return time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(unix_time))
 
 
-def describe_outages(down_since: Mapping[str, float]) -> str | None:
+def describe_outages(outages: Health | SiteView) -> str | None:
     """The longest outage comes first."""
-    groups: dict[float, list[str]] = {}
-    for name, unix_time in sorted(down_since.items(), key=lambda item: item[::-1]):
-        groups.setdefault(unix_time, []).append(name)
-    texts = [f"{format_list(names, 3)} since {format_time(item)}" for item, names in groups.items()]
+    groups: dict[tuple[float, str], list[str]] = {}
+    for label, times in (("since", outages.down_since), ("last heard", outages.last_heard)):
+        for name, unix_time in sorted(times.items()):
+            groups.setdefault((unix_time, label), []).append(name)
+    texts = [
+        f"{format_list(names, 3)} {label} {format_time(unix_time)}"
+        for (unix_time, label), names in sorted(groups.items())
+    ]
     return "; ".join(texts[:3] + ["see `hubfleet sites --json` for more"] * (len(texts) > 3)) or None
 
 
@@ -47,7 +50,7 @@ def show_status(
 def _print_health(health: Health) -> None:
     print(escape_text(health.summary), end="\n\n")
     if health.trainer_warning:
-        print(f"Warning: {escape_text(health.trainer_warning)}.", end="\n\n")
+        print(f"Warning: {escape_text(' '.join(health.trainer_warning.split()))}.", end="\n\n")
     print_table(
         [
             ("peer", f"{health.peer} in site {health.site}"),
@@ -63,7 +66,7 @@ def _print_health(health: Health) -> None:
             ("held updates", health.held_update_count),
             ("capped peers", " ".join(health.capped_peers) or None),
             ("clipped peers", " ".join(health.clipped_peers) or None),
-            ("down", describe_outages(health.down_since)),
+            ("unreachable", describe_outages(health)),
             ("roster version", health.roster_version),
             ("disk", describe_disk(health)),
         ]

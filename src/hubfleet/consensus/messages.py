@@ -86,10 +86,13 @@ class Condition(enum.IntEnum):
     SEEN_NOT_UPGRADED = 15  # Reported by another peer, since this one may have another wire version.
     WRONG_RESULT = 16  # From HeartbeatResponse.faulty_peers.
     PIN_NOT_SERVED = 17
+    NO_TRAINER = 18
+    WAS_STOPPED = 19  # It was restarted or paused while the notice's round was open.
+    STOPPED_WITH_QUORUM = 20  # It has loaded the parent before Heartbeat.commit_milliseconds, an estimate.
 
 
 Notice: TypeAlias = tuple[PeerId, Condition, RoundNumber]
-"""A peer, its condition, and the base round of a deferred update or else 0."""
+"""A peer, its condition, and the base round of a deferred update, the round of a stop, or else 0."""
 
 
 class Heartbeat(Message, frozen=True):

@@ -13,6 +13,7 @@ from hubfleet.components import PeerComponents
 from hubfleet.consensus.messages import Condition, Heartbeat, HeartbeatResponse, Notice
 from hubfleet.consensus.paxos import Ballot
 from hubfleet.coordinator.hub_monitor import HubMonitor
+from hubfleet.coordinator.outages import estimate_report_shift
 from hubfleet.coordinator.round import CheckContent, Outcome, Phase, RequestShard, Round
 from hubfleet.coordinator.round_content import RoundContent
 from hubfleet.coordinator.round_timing import RoundTiming
@@ -58,7 +59,7 @@ class Coordinator:
         follower, vector_store = components.follower, components.vector_store
         open_time = math.inf if follower.open_time is None else follower.open_time
         clock_offset = context.get_unix_time() - get_time()
-        record_time = RoundReport.decode(context.ledger.record.body.report).time or math.inf
+        report = RoundReport.decode(context.ledger.record.body.report)
         timing = RoundTiming(
             context.ledger,
             context.settings,
@@ -68,7 +69,7 @@ class Coordinator:
             follower.dissemination_seconds,
             follower.remaining_deferral_count,
             parent_known_time=min(get_time(), follower.load_time),
-            parent_record_time=record_time - clock_offset,
+            parent_record_time=(report.time or math.inf) - clock_offset,
         )
         self.round = Round(
             ballot,
@@ -82,7 +83,8 @@ class Coordinator:
             may_raise_ballot,
             get_time(),
         )
-        self.round.recorder.clock_offset = clock_offset
+        parent_shift = estimate_report_shift(report, follower, clock_offset)
+        self.round.recorder.set_clocks(clock_offset, parent_shift, follower.heartbeat_time)
         self.round.recorder.parent_accept_seconds = follower.accept_seconds
 
     def _extend_hubs(self, hubs: list[int], candidates: int) -> list[int]:
@@ -242,6 +244,7 @@ class Coordinator:
         notices = *response.notices, *((item, Condition.WRONG_RESULT, 0) for item in response.faulty_peers)
         self.notice_times.update(dict.fromkeys(notices, get_time()))
         self.round.recorder.record_traffic(response.site_traffic)
+        self.round.recorder.record_notices(response.notices)
         self.round.on_response(response, get_time())
         self.changed.notify()
 

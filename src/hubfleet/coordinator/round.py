@@ -161,8 +161,9 @@ class Round:
         self._actions: list[Action] = []
         self._heartbeat: Heartbeat | None = None
         self._next_heartbeat_time = self._close_time = -math.inf
+        self._max_collect_seconds = -math.inf
         self._last_awaited_peers = 0
-        """The latest non-empty result of get_awaited_peers since the opening, for the round's report."""
+        """The latest peers that have kept the open round from closing, for the round's report."""
         self._promises = PromiseTally(ledger.roster)
         self._is_preempted = self._needs_higher_ballot = False
         self._has_pending_fence = False
@@ -339,6 +340,7 @@ class Round:
 
     def advance(self, now: float, is_voter: bool) -> list[Action]:
         """Call after any event, and at get_wake_time. After an Outcome the object must not be used."""
+        self.recorder.record_liveness(self.liveness, self._ballot[2], now)
         if self.phase == Phase.PREPARE:
             self._advance_prepare(now)
         if self._replacement:
@@ -397,12 +399,22 @@ class Round:
         if self._previous:  # One plan replaces all the hubs that were lost with the previous coordinator.
             is_early = bool(hubs & ~self.liveness.ever_live_peers)
         if is_early and not assignment.is_liveness_check_over(now):
+            self._last_awaited_peers = self._get_silent_peers() & (hubs if self._previous else -1)
             return
+        if silent_peers := self._last_awaited_peers & ~self.liveness.ever_live_peers:
+            self.recorder.last_peers["prepare"] = list_bits(silent_peers)
+        self._last_awaited_peers = 0
         if unusable := assignment.find_unusable(hubs, now):
             assignment.exclude_peers(unusable, now)
         # Rule S9: a round that cannot be archived would take the disk space that the commit of a prune needs.
         if not self._is_archive_full(now) or timing.early_close_time < math.inf:
             self._start_plan(now)
+
+    def _get_silent_peers(self) -> int:
+        """Return the bitmap of the peers that the liveness check waits for."""
+        return (
+            self._ledger.expected_peers & ~self.liveness.ever_live_peers & ~self.assignment.unreachable_peers
+        )
 
     def _advance_replacement(self, candidate: CandidateDelta, now: float) -> None:
         if not Phase.PREPARE < self.phase < Phase.ACCEPT:
@@ -430,6 +442,8 @@ class Round:
     def _start_plan(self, now: float) -> None:
         """Forget all submissions. The senders repeat them once their shard owners have confirmed the chunks."""
         hubs = self.assignment.hubs
+        if self.phase == Phase.COLLECT:
+            self._record_collection(self._last_awaited_peers, now)
         self._plan_id = 1 + self._rng.getrandbits(31)
         self._reset_admission()
         self._shard_maps, self._shard_owners = {}, 0
@@ -548,7 +562,9 @@ class Round:
         if now >= timing.open_time:
             if awaited := self.get_awaited_peers(now):
                 self._last_awaited_peers = awaited
-            elif arrived_count and self.assignment.is_liveness_check_over(now):
+            elif not self.assignment.is_liveness_check_over(now):
+                self._last_awaited_peers = self._get_silent_peers()
+            elif arrived_count:
                 return True
         return self._has_all_inputs()
 
@@ -608,9 +624,15 @@ class Round:
         )
         self._input_ids = frozenset(content.round_inputs.submitted_ids)
         lost_peers = self._last_awaited_peers & ~self.admission.contributors
-        self.recorder.last_peers["collect"] = list_bits(self.get_awaited_peers(now) or lost_peers)
+        self._record_collection(self.get_awaited_peers(now) or lost_peers, now)
         self._enter_phase(Phase.REDUCE, now)
         self._actions.append(CheckContent(content))
+
+    def _record_collection(self, awaited_peers: int, now: float) -> None:
+        """A failover repeats the collection, and the report names the peers of the longest one."""
+        seconds = now - max(self._phase_time, self._timing.open_time)
+        if seconds >= self._max_collect_seconds:
+            self._max_collect_seconds, self.recorder.last_peers["collect"] = seconds, list_bits(awaited_peers)
 
     def _advance_reduce(self, now: float) -> None:
         content = self._content

@@ -9,9 +9,11 @@ import numpy as np
 
 from hubfleet.aggregation.admission import SiteMetrics, Submit
 from hubfleet.aggregation.reduction import RoundInputs
-from hubfleet.consensus.messages import Heartbeat
+from hubfleet.consensus.liveness import LivenessTracker
+from hubfleet.consensus.messages import Condition, Heartbeat, Notice
+from hubfleet.coordinator.outages import OutageTracker
 from hubfleet.coordinator.round_timing import RoundTiming
-from hubfleet.ledger.bitmap import list_bits, make_bitmap
+from hubfleet.ledger.bitmap import has_bit, list_bits
 from hubfleet.ledger.record import EncodedRecord
 from hubfleet.ledger.round_report import RoundPhase, RoundReport, SiteReport, SiteTraffic
 
@@ -24,8 +26,6 @@ MIN_EXPORT_SHARE = 0.25
 class RoundRecorder:
     def __init__(self, timing: RoundTiming, previous: Heartbeat | None, now: float) -> None:
         """previous is the last heartbeat of an earlier ballot of this round."""
-        self.clock_offset = 0.0
-        """The Unix time minus the monotonic time."""
         self.parent_accept_seconds: float | None = None
         self.last_peers: dict[RoundPhase, Iterable[int]] = {}
         """See RoundReport.last_sites."""
@@ -36,9 +36,54 @@ class RoundRecorder:
         self._submissions: dict[bytes, tuple[float, SiteMetrics]] = {}
         """The first acceptance of each batch and its metrics, by manifest id."""
         self._traffic: dict[str, tuple[int, int]] = {}
+        self._previous = previous
+        self._start_time = self._running_time = now
+        self._stopped_peers = defaultdict[int, int](int)
+        """By round, the bitmap of the peers with Condition.WAS_STOPPED."""
+        self._is_commit_time_estimated = False
         if previous and previous.has_quorum:
             self._transitions = [("failover", -math.inf), ("prepare", now)]
             self.last_peers["failover"] = [previous.coordinator]
+        self.set_clocks(0.0, 0.0, now)
+
+    def set_clocks(self, clock_offset: float, parent_shift: float, previous_time: float) -> None:
+        """Call before any event.
+
+        clock_offset is the Unix time minus the monotonic time, parent_shift the result of estimate_report_shift, and
+        previous_time when the previous heartbeat arrived.
+        """
+        ledger, previous, now = self._timing.ledger, self._previous, self._start_time
+        parent = RoundReport.decode(ledger.record.body.report)
+        self._clock_offset = clock_offset
+        check_time = (
+            parent.time + parent_shift if parent.time else min(self._timing.commit_time, now) + clock_offset
+        )
+        live_count = len(ledger.roster.members) - sum(len(peer_ids) for _, peer_ids in parent.outages)
+        if previous and previous.has_quorum and previous.heard_peer_count >= live_count:
+            check_time = previous_time + clock_offset
+        self._outages = OutageTracker(
+            parent, parent_shift, self._timing.settings, check_time, now + clock_offset
+        )
+
+    def record_liveness(self, liveness: LivenessTracker, coordinator: int, now: float) -> None:
+        """Call at least once per heartbeat, so that a longer gap is a pause of coordinator."""
+        if now - self._running_time > self._timing.settings.request_timeout:
+            self._transitions += [("failover", self._running_time), (self._transitions[-1][0], now)]
+            self.last_peers["failover"] = [coordinator]
+        self._running_time = now
+        self._outages.sample_liveness(liveness, now, self._clock_offset)
+
+    def record_notices(self, notices: Iterable[Notice]) -> None:
+        for peer_id, condition, round_number in notices:
+            if condition is Condition.WAS_STOPPED:
+                self._stopped_peers[round_number] |= 1 << peer_id
+            self._is_commit_time_estimated |= condition is Condition.STOPPED_WITH_QUORUM
+
+    def build_outage_report(self, live_peers: int, now: float) -> RoundReport:
+        """Return a report with only the time and the outages."""
+        return self._outages.build_report(
+            self._timing.ledger.roster.bitmap & ~live_peers, now + self._clock_offset
+        )
 
     def record_phase(self, phase: RoundPhase, now: float) -> None:
         self._transitions.append((phase, now))
@@ -62,7 +107,10 @@ class RoundRecorder:
         close_time = next((time for phase, time in self._transitions if phase == "reduce"), now)
         open_time = max(commit_time, min(self._timing.open_time, close_time))
         phase_seconds = defaultdict[RoundPhase, float](float, {"period": open_time - commit_time})
-        if outage_seconds := self._timing.outage_seconds:
+        outage_seconds = self._timing.outage_seconds
+        if self._is_commit_time_estimated:
+            outage_seconds = max(0.0, commit_time - self._timing.parent_record_time)
+        if outage_seconds:
             phase_seconds["failover"] = outage_seconds
         end_times = [time for _, time in self._transitions[1:]] + [now]
         for (phase, start_time), end_time in zip(self._transitions, end_times, strict=True):
@@ -79,19 +127,37 @@ class RoundRecorder:
         metric_names = sorted(inputs.metrics, key=lambda name: (len(name), name))
         del metric_names[max(1, MAX_METRIC_VALUE_COUNT // len(ledger.roster.by_site)) :]
         members, accept_seconds = ledger.roster.all_by_id, self.parent_accept_seconds
+        outage_report = self.build_outage_report(live_peers, now)
         report = RoundReport(
-            now + self.clock_offset,
+            outage_report.time,
             {phase: round(1000 * seconds) for phase, seconds in phase_seconds.items()},
             None if accept_seconds is None else round(1000 * accept_seconds),
             {
                 phase: tuple(sorted({members[item].site for item in peer_ids if item in members}))
-                for phase, peer_ids in self.last_peers.items()
+                for phase, peer_ids in self._list_last_peers(live_peers).items()
             },
             tuple(metric_names),
             self._build_sites(parent, submissions, metric_names, open_time),
-            _list_outages(parent, commit_time + self.clock_offset, ledger.roster.bitmap & ~live_peers),
+            outage_report.outages,
+            outage_report.uncertain_peers,
         )
         return msgspec.msgpack.encode(report)
+
+    def _list_last_peers(self, live_peers: int) -> dict[RoundPhase, Iterable[int]]:
+        """Return last_peers, with the stopped peers if the other live_peers are no quorum."""
+        ledger, last_peers = self._timing.ledger, dict(self.last_peers)
+        phases: dict[RoundPhase, int] = {"prepare": ledger.round + 1, "accept": ledger.round}
+        for phase, round_number in phases.items():
+            stopped_peers = self._stopped_peers.get(round_number, 0)
+            if stopped_peers and not ledger.roster.is_quorum(live_peers & ~stopped_peers):
+                last_peers[phase] = [*last_peers.get(phase, ()), *list_bits(stopped_peers)]
+                if phase == "prepare":  # A coordinator that has lost its quorum has not failed.
+                    last_peers["failover"] = [
+                        item
+                        for item in last_peers.get("failover", ())
+                        if not has_bit(live_peers & ~stopped_peers, item)
+                    ]
+        return last_peers
 
     def _build_sites(
         self,
@@ -123,11 +189,3 @@ class RoundRecorder:
                 means[index].tobytes() if site in arrivals else b"",
             )
         return sites
-
-
-def _list_outages(
-    parent: RoundReport, start_time: float, absent_peers: int
-) -> tuple[tuple[float, tuple[int, ...]], ...]:
-    groups = [(time, make_bitmap(peer_ids) & absent_peers) for time, peer_ids in parent.outages]
-    groups.append((parent.time or start_time, absent_peers & ~sum(peers for _, peers in groups)))
-    return tuple((time, tuple(list_bits(peers))) for time, peers in groups if peers)

@@ -255,6 +255,24 @@ class EncodedRecord:
         """The included updates."""
         return [update for batch in self.body.batches for update in batch.iterate_updates()]
 
+    @property
+    def is_change_only(self) -> bool:
+        """Whether a change has closed the round before any update."""
+        return bool(self.body.change) and not (self.body.batches or self.body.rejections)
+
+    def get_staleness(self, base_round: int) -> int:
+        """Return the number of models between that of base_round, the base of a batch, and this round's."""
+        return self.round - 1 - base_round - self.body.unchanged_round_counts.get(base_round, 0)
+
+    @property
+    def evaluated_round(self) -> int | None:
+        """The round whose model all included updates have as their base, or None if they have different ones."""
+        base_rounds = {update.base_round for update in self.updates}
+        stalenesses = set(map(self.get_staleness, base_rounds))
+        if not self.round or len(stalenesses) > 1:
+            return None
+        return max(base_rounds) if any(stalenesses) else self.round - 1
+
     def get_outcome(self, key: UpdateKey) -> tuple[Update, str | None]:
         """Return the update of a key that this record settles, and the reason if it was rejected."""
         included = ((item, None) for item in self.updates if item.peer == key[0] and item.key == key)

@@ -32,11 +32,14 @@ class RoundReport(msgspec.Struct, frozen=True, omit_defaults=True):
     parent_accept_milliseconds: int | None = None
     """The parent's last phase, which its own record cannot hold."""
     last_sites: dict[RoundPhase, tuple[str, ...]] = {}
-    """The sites that collect closed without, those of the last peer in reduce and disseminate, and the failed ones."""
+    """The sites that prepare and collect ended without, those of the last peer in reduce and disseminate, and the
+    failed ones. prepare also has the stopped sites that the quorum needed, and accept has those of the parent."""
     metric_names: tuple[str, ...] = ()
     sites: dict[str, SiteReport] = {}
     outages: tuple[tuple[float, tuple[PeerId, ...]], ...] = ()
-    """The absent peers, grouped by the time of the last report in which they were live."""
+    """The absent peers, grouped by when they were last heard, by the clock of time."""
+    uncertain_peers: bytes = b""
+    """Bitmap of the absent peers that no coordinator has watched after that time, so they may have run longer."""
 
     @classmethod
     def decode(cls, data: bytes) -> Self:

@@ -37,6 +37,7 @@ from hubfleet.model.layout import Layout
 from hubfleet.peer.kind_check import KindCheck
 from hubfleet.peer.publisher import ModelPublisher
 from hubfleet.peer.startup import open_store
+from hubfleet.peer.training_history import TrainingHistory
 from hubfleet.peer.training_schedule import TrainingSchedule
 from hubfleet.recovery.branch_comparison import BranchComparison
 from hubfleet.recovery.copies import RecoveryCopies
@@ -101,6 +102,9 @@ class Peer:
         self.bootstrap = Bootstrap(components)
         self.kind_check = KindCheck(context, components.links, self.layout)
         self.schedule = TrainingSchedule()
+        self.training_history = TrainingHistory(context, components.follower)
+        self.has_trainer_contact = False
+        """Whether anyone has asked this process for a training or a model, submitted an update, or skipped a round."""
         self._submitting_rounds: list[int] = []
         """The base round of each running submission. An update is not pending until it is encoded."""
         self.trainer_warning: str | None = None
@@ -398,7 +402,7 @@ class Peer:
             peer_count=roster.get_electorate(body.round).bit_count(),
             max_staleness=roster.get_max_staleness(body.round),
             is_recovered=is_recovered(commit, self._context.ledger),
-            evaluated_round=body.round - 1 if body.round else None,
+            evaluated_round=commit.record.evaluated_round,
             server_learning_rate=step.rate,
             server_momentum=step.momentum,
             momentum_round=step.momentum_round,
@@ -423,6 +427,7 @@ class Peer:
 
     async def get_model(self, round_number: int) -> Buffer:
         """Return the verified safetensors file. Raises NotFoundError or UnavailableError."""
+        self.has_trainer_contact = True
         return await self.components.history.fetch_model(await self._fetch_commit(round_number))
 
     def get_partition(self) -> tuple[int, int]:
@@ -477,7 +482,7 @@ class Peer:
         Raises InvalidUpdateError, ConflictError or UnavailableError, or PrunedError if the records that would
         show whether the update was included are gone.
         """
-        submit_time, catch_up = get_time(), self.components.catch_up
+        submit_time, catch_up, self.has_trainer_contact = get_time(), self.components.catch_up, True
         self._check_ownership(base_round)
         if not (catch_up.has_read_quorum and catch_up.has_joined):  # That wait is no training time.
             self.schedule.record_acknowledgement(base_round, submit_time)
@@ -619,6 +624,7 @@ class Peer:
     async def wait_for_training(self, after_round: int) -> int:
         """Return the base round to train on, above after_round, when the training should start."""
         disseminator, is_timed, min_round = self.components.disseminator, False, 0
+        self.has_trainer_contact = True
         while True:
             # The ledger settles an update before that round is held. After an update that was one round late,
             # training on the held round would make every later update late too. A site that is later still
@@ -671,5 +677,5 @@ class Peer:
 
     def skip_round(self, base_round: int) -> None:
         """Tell the fleet not to wait for an update of this peer for base_round."""
-        self._skipped_round = max(self._skipped_round, base_round)
+        self._skipped_round, self.has_trainer_contact = max(self._skipped_round, base_round), True
         self.components.voter.report_changes()

@@ -53,6 +53,7 @@ class TrainingRunner:
         self._on_submit = on_submit
         self._restart_delay = MIN_RESTART_DELAY_SECONDS
         self._restart_time = float("-inf")
+        self._is_contributing = False
         self._executor_lock = asyncio.Lock()
         self._executor: Executor
         if trainer_spec in BUILT_IN_FACTORIES:
@@ -87,6 +88,7 @@ class TrainingRunner:
                 try:
                     if get_time() >= self._restart_time:
                         await self._executor.start()
+                        self._clear_error_in_pause()
                 except TrainerError as error:
                     self._delay_restart(error)
             if (warning := self._executor.warning) and warning != self._peer.trainer_warning:
@@ -95,14 +97,21 @@ class TrainingRunner:
             self._peer.trainer_version = f"{self._trainer_spec} {self._executor.version}".rstrip()
             await asyncio.sleep(SUPERVISION_INTERVAL_SECONDS)
 
+    def _clear_error_in_pause(self) -> None:
+        """No training can clear the error during a pause. A trainer that still fails sets it again after the resume."""
+        if self._peer.trainer_error and not self._is_contributing and self._peer.get_status().is_paused:
+            self._peer.trainer_error = None
+
     async def _train_rounds(self) -> None:
         base_round = -1
         while True:
             async with self._executor_lock:
                 pass  # A start can take several rounds, so base_round is chosen after it.
             base_round = await self._peer.wait_for_training(base_round)
+            self._is_contributing = True
             if not await self._contribute_update(base_round):
                 self._peer.skip_round(base_round)
+            self._is_contributing = False
 
     async def _contribute_update(self, base_round: int) -> bool:
         """Return whether an update for base_round was acknowledged."""

@@ -36,6 +36,7 @@ class FakePeer:
         self.model = model
         self.trainer_warning = self.trainer_error = None
         self.reported_round = 0
+        self.is_paused = False
         self.attempts = []
         self.submit_errors = []
         self.outcomes = {}
@@ -60,7 +61,7 @@ class FakePeer:
         return self.model
 
     def get_status(self):
-        return SimpleNamespace(round=self.reported_round)
+        return SimpleNamespace(round=self.reported_round, is_paused=self.is_paused)
 
     def get_config(self, base_round):
         return {}
@@ -299,5 +300,18 @@ def test_pruned_base_round_is_skipped():
             assert await peer.run_round(0) == "skipped"
             assert "round 0 was pruned" in peer.trainer_error
             assert await peer.run_round(1) != "skipped"
+
+    asyncio.run(run_scenario())
+
+
+def test_error_of_the_last_training_ends_with_a_pause():
+    async def run_scenario():
+        peer = FakePeer()
+        peer.submit_errors.append(ConflictError("other content"))
+        async with start_runner(peer, "noop"):
+            assert await peer.run_round(0) == "skipped"
+            assert "other content" in peer.trainer_error
+            peer.is_paused = True
+            await wait_until(lambda: peer.trainer_error is None)
 
     asyncio.run(run_scenario())

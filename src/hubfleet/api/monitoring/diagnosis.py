@@ -8,16 +8,17 @@ from functools import cached_property
 import msgspec
 
 from hubfleet.api.monitoring.fleet_status import FleetStatus
-from hubfleet.api.monitoring.statistics import RoundEntry, compute_down_times
+from hubfleet.api.monitoring.statistics import Outages, RoundEntry, compute_outages
 from hubfleet.api.monitoring.views import Health, Level, Phase
 from hubfleet.api.schema import Status
 from hubfleet.archive.space import is_archive_full
 from hubfleet.consensus.messages import Condition, Heartbeat
-from hubfleet.coordinator.round_timing import EXPORT_SECONDS
+from hubfleet.coordinator.round_timing import COMMIT_RESERVE_SECONDS, EXPORT_SECONDS
 from hubfleet.ledger.bitmap import decode_bitmap, list_bits
 from hubfleet.ledger.genesis import BOOTSTRAP_WINDOW_HOURS
 from hubfleet.ledger.ledger import Ledger
-from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS, Roster
+from hubfleet.ledger.record import EncodedRecord
+from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS, Roster, Settings
 from hubfleet.ledger.round_report import RoundReport
 from hubfleet.provisioning.validation import CATCH_UP_SECONDS
 from hubfleet.runtime.text import format_list
@@ -30,6 +31,7 @@ CONDITION_LABELS = {
     Condition.LOW_DISK: "low disk space",
     Condition.FULL_DISK: "full disk",
     Condition.TRAINER_ERROR: "trainer error",
+    Condition.NO_TRAINER: "no trainer since the peer's start",
     Condition.WRONG_RESULT: "wrong results or failed reads",
     Condition.OTHER_KINDS: "other statistics or tied tensors than the fleet (run `hubfleet members replace`)",
     Condition.EXPIRED_UPDATE: "updates expired on",
@@ -97,6 +99,31 @@ class Observation:
     """Ascending."""
     other_versions: dict[int, int] = field(default_factory=dict)
     """TlsNetwork.get_other_versions."""
+    training_records: Sequence[EncodedRecord] = ()
+    """TrainingHistory.records."""
+    outage_report: RoundReport = field(default_factory=RoundReport)
+    """That of fleet_status, or else the latest record's."""
+    clock_shift: float = 0.0
+    """The seconds by which this peer's clock is ahead of that of outage_report."""
+
+    @property
+    def is_liveness_known(self) -> bool:
+        """The members refuse a peer that is none of them, so their silence says nothing."""
+        status = self.status
+        is_excluded = is_locked_out(status) or status.suspension_reason or status.membership == "joining"
+        return self.fleet_status is not None and not is_excluded
+
+    @property
+    def trained_round(self) -> int:
+        """The latest round, without the empty rounds of changes as far as they are known."""
+        return self.training_records[-1].round if self.training_records else self.ledger.round
+
+    @cached_property
+    def follows_pause(self) -> bool:
+        """Whether the fleet is paused, or no round has waited for updates since it was."""
+        if self.training_records:
+            return self.ledger.roster.is_paused or self.ledger.is_resumed_after(self.trained_round)
+        return self.ledger.roster.is_paused or self.ledger.is_resumed_after(max(0, self.ledger.round - 1))
 
     @property
     def is_isolated(self) -> bool:
@@ -155,6 +182,7 @@ class Observation:
             active |= decode_bitmap(ledger.settled.bitmaps.get(base_round, b""))
         # Rounds without updates are reported by themselves, and say nothing about single peers.
         idle = self.live_peers.difference(list_bits(active)) - rejected - self.contributors
+        idle -= self.peers_by_condition[Condition.NO_TRAINER]
         history = ledger.record.size_history
         return {
             "update rejected": rejected,
@@ -172,10 +200,14 @@ class Observation:
         return set(list_bits(peers & self.ledger.roster.bitmap))
 
     @cached_property
-    def down_since(self) -> dict[str, float]:
-        absent_peers = ~decode_bitmap(self.fleet_status.live_peers) if self.fleet_status else None
-        report = RoundReport.decode(self.ledger.record.body.report)
-        return compute_down_times(report, self.ledger.roster, absent_peers)
+    def outages(self) -> Outages:
+        """A peer without a quorum cannot tell whether the others are down, or it is cut off."""
+        roster, fleet_status = self.ledger.roster, self.fleet_status
+        if fleet_status is None or not self.is_liveness_known:
+            return Outages({}, {})
+        absent_peers = ~decode_bitmap(fleet_status.live_peers)
+        is_current = len(self.live_peers) >= roster.quorum_size and not fleet_status.is_quorum_read
+        return compute_outages(self.outage_report, roster, self.clock_shift, absent_peers, is_current)
 
     @cached_property
     def capped_peers(self) -> list[str]:
@@ -198,7 +230,7 @@ class Observation:
 
     @cached_property
     def unreachable_sites(self) -> list[str]:
-        return _list_sites_without(self.live_peers, self.ledger.roster) if self.fleet_status else []
+        return _list_sites_without(self.live_peers, self.ledger.roster) if self.is_liveness_known else []
 
 
 def diagnose_fleet(observation: Observation) -> Health:
@@ -208,8 +240,7 @@ def diagnose_fleet(observation: Observation) -> Health:
     phase, progress = _describe_progress(observation)
     problems = ([status.fork.summary] if status.fork else []) + _list_own_problems(observation)
     problems += observation.describe_groups(observation.peers_by_other_release)
-    if phase not in ("suspended", "locked_out", "joining"):
-        problems += _list_fleet_problems(observation)
+    problems += _list_fleet_problems(observation)
     if observation.is_connecting:
         problems.append("this peer has just started or resumed, and is connecting")
     elif (status.state == "isolated" or observation.are_promises_overdue) and phase not in (
@@ -220,8 +251,9 @@ def diagnose_fleet(observation: Observation) -> Health:
         problems.append("no quorum has promised, so the disks may be slow")
     if phase == "too_few_voters":
         problems += _explain_missing_voters(observation)
-    max_gap = max(COMMIT_INTERVAL_SECONDS, roster.settings.round_period + roster.settings.collect_timeout)
-    is_overdue = observation.idle_seconds > max_gap and not observation.is_connecting
+    is_overdue = (
+        observation.idle_seconds > _get_max_commit_gap(roster.settings) and not observation.is_connecting
+    )
     if is_overdue:
         problems.append(f"no commit for {format_duration(observation.idle_seconds)}")
     # A lost coordinator is replaced within seconds, so its silence is a stall only once no quorum is heard.
@@ -242,8 +274,19 @@ def diagnose_fleet(observation: Observation) -> Health:
         capped_peers=observation.capped_peers,
         clipped_peers=observation.clipped_peers,
         awaited_peers=observation.awaited_peers,
-        down_since=observation.down_since,
+        down_since=observation.outages.down_since,
+        last_heard=observation.outages.last_heard,
     )
+
+
+def _get_max_commit_gap(settings: Settings) -> float:
+    """A round shortens its collect timeout for promise P5, unless the settings rule that promise out."""
+    if (
+        max(settings.round_period, settings.collect_timeout) + COMMIT_RESERVE_SECONDS
+        < COMMIT_INTERVAL_SECONDS
+    ):
+        return COMMIT_INTERVAL_SECONDS
+    return settings.round_period + settings.collect_timeout + COMMIT_RESERVE_SECONDS
 
 
 def _describe_progress(observation: Observation) -> tuple[Phase, str]:
@@ -304,8 +347,9 @@ def _describe_progress(observation: Observation) -> tuple[Phase, str]:
         # A site's relay holds its batch for the slowest peer, so its awaited neighbours are not late themselves.
         sites = sorted({roster.by_id[peer_id].site for peer_id in awaited})
         subject = f"updates from {format_count(len(sites), 'site')} ({format_list(sites)})"
-        if training := observation.list_names(observation.decode_peers(fleet_status.training)):
-            subject += f", still training: {format_list(training)}"
+        untrained_peers = observation.peers_by_condition[Condition.NO_TRAINER]
+        if training := observation.decode_peers(fleet_status.training) - untrained_peers:
+            subject += f", still training: {format_list(observation.list_names(training))}"
         return "waiting_for_updates", f"{name} waits at most {time_left} more for {subject}{export_wait}"
     return "waiting_for_updates", f"{name} has {updates}, and closes within {time_left}{export_wait}"
 
@@ -345,7 +389,7 @@ def _explain_missing_voters(observation: Observation) -> list[str]:
 def _list_own_problems(observation: Observation) -> list[str]:
     status = observation.status
     problems = [
-        f"{label}: {cause}"
+        f"{label}: {' '.join(cause.split())}"
         for label, cause in (
             ("this peer is fenced", status.fence_reason),
             ("this peer's disk fails", status.storage_error),
@@ -362,7 +406,7 @@ def _list_own_problems(observation: Observation) -> list[str]:
     if status.is_store_unclaimed and may_found:
         problems.append(
             "this is normal for a new fleet; only if the fleet has trained before and this box was re-imaged, "
-            "stop this peer, delete its unused data/ and start it, or the fleet can be founded a second time"
+            "stop this peer and see docs/runbooks.md, or the fleet can be founded a second time"
         )
     elif status.is_store_unclaimed and not status.is_fleet_unfounded:
         problems.append("this peer's directory is unused, and needs a quorum of started peers")
@@ -376,7 +420,7 @@ def _list_own_problems(observation: Observation) -> list[str]:
 
 
 def _list_fleet_problems(observation: Observation) -> list[str]:
-    if observation.fleet_status is None:
+    if not observation.is_liveness_known:
         return []
     roster, sites = observation.ledger.roster, observation.unreachable_sites
     problems = [f"unreachable sites: {format_list(sites)}"] if sites else []
@@ -390,6 +434,7 @@ def _list_fleet_problems(observation: Observation) -> list[str]:
             Condition.WRONG_RESULT,
             Condition.OTHER_KINDS,
             Condition.BEHIND,
+            Condition.NO_TRAINER,
             Condition.PIN_NOT_SERVED,
         )
         if names and not is_explained:
@@ -399,7 +444,7 @@ def _list_fleet_problems(observation: Observation) -> list[str]:
     idle_sites = [site for site in _list_sites_without(observation.contributors, roster) if site not in sites]
     if not body.round and idle_sites:
         problems.append(f"no update yet from sites: {format_list(idle_sites)}")
-    # A change does not wait for updates.
-    if body.round > 0 and not (body.batches or body.change or roster.is_paused):
-        problems.append(f"round {body.round:,} included no update")
+    for record in observation.training_records[-1:]:
+        if record.round and not (record.body.batches or record.body.change or observation.follows_pause):
+            problems.append(f"round {record.round:,} included no update")
     return problems

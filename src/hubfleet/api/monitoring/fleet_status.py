@@ -12,11 +12,13 @@ from contextlib import suppress
 from typing import NoReturn
 
 from hubfleet.api.monitoring.round_log import RoundLog
+from hubfleet.api.monitoring.stop_detector import STOP_CONDITIONS, StopDetector
 from hubfleet.consensus.messages import Condition, Notice
 from hubfleet.coordinator.coordinator import Coordinator
 from hubfleet.coordinator.round import Phase
 from hubfleet.ledger.bitmap import encode_bitmap, has_bit, list_bits, make_bitmap
 from hubfleet.ledger.record import RoundNumber
+from hubfleet.ledger.round_report import RoundReport
 from hubfleet.peer.peer import Peer
 from hubfleet.provisioning.validation import CATCH_UP_SECONDS
 from hubfleet.runtime.buffers import Buffer
@@ -48,6 +50,8 @@ class FleetStatus(Message, frozen=True):
     """The live peers whose notices are unknown, since they have answered no heartbeat of the round."""
     training: bytes = b""
     """The awaited peers that have not handed in their update yet."""
+    outage_report: RoundReport | None = None
+    """The coordinator's time and outages."""
 
 
 class GetFleetStatus(Message, frozen=True):
@@ -55,11 +59,12 @@ class GetFleetStatus(Message, frozen=True):
 
 
 class FleetStatusExchange:
-    def __init__(self, peer: Peer, round_log: RoundLog) -> None:
+    def __init__(self, peer: Peer, round_log: RoundLog, stop_detector: StopDetector) -> None:
         self._peer = peer
         self._components = components = peer.components
         self._context = components.context
         self._round_log = round_log
+        self._stop_detector = stop_detector
         self._fleet_status: FleetStatus | None = None
         self._fleet_status_time = -math.inf
         self._lock = asyncio.Lock()
@@ -92,6 +97,12 @@ class FleetStatusExchange:
         is_awaited = pinned_round is not None and self._components.archive.is_awaited(pinned_round)
         self._awaited_pin_time = min(self._awaited_pin_time, now) if is_awaited else math.inf
         return now - self._awaited_pin_time > CATCH_UP_SECONDS
+
+    def _lacks_trainer(self) -> bool:
+        """A client's trainer gets the time to reconnect after a start."""
+        peer = self._peer
+        has_trainer = peer.has_trainer_contact or peer.trainer_version or peer.trainer_error
+        return not (has_trainer or self._stop_detector.has_just_resumed() or self._context.roster.is_paused)
 
     def _record_heard_count(self) -> None:
         if heartbeat := self._components.follower.heartbeat:
@@ -220,7 +231,8 @@ class FleetStatusExchange:
         notices = tuple(
             notice
             for notice, time in coordinator.notice_times.items()
-            if now - time <= (context.settings.failure_timeout if has_bit(overdue, notice[0]) else max_age)
+            if notice[1] not in STOP_CONDITIONS
+            and now - time <= (context.settings.failure_timeout if has_bit(overdue, notice[0]) else max_age)
         )
         fenced = make_bitmap(peer_id for peer_id, condition, _ in notices if condition == Condition.FENCED)
         return FleetStatus(
@@ -234,6 +246,7 @@ class FleetStatusExchange:
             state.phase > Phase.COLLECT,
             silent_peers=encode_bitmap(silent_peers),
             training=encode_bitmap(state.get_awaited_peers(now) & (liveness.training | ~liveness.pending)),
+            outage_report=state.recorder.build_outage_report(live_peers, now),
         )
 
     def _read_quorum_read_state(self) -> FleetStatus:
@@ -273,6 +286,7 @@ class FleetStatusExchange:
                 (Condition.LOW_DISK, space.state.is_low and not space.is_full),
                 (Condition.FULL_DISK, space.is_full),
                 (Condition.TRAINER_ERROR, self._peer.trainer_error),
+                (Condition.NO_TRAINER, self._lacks_trainer()),
                 (Condition.OTHER_KINDS, self._peer.kind_check.has_other_kinds),
                 (Condition.BEHIND, self._is_behind()),
                 (Condition.PIN_NOT_SERVED, self._is_pin_overdue()),
@@ -293,4 +307,4 @@ class FleetStatusExchange:
             for base_round in base_rounds[:MAX_DEFERRED_NOTICE_COUNT]
             if base_round < context.ledger.round
         ]
-        return tuple(notices)
+        return (*notices, *self._stop_detector.list_notices())

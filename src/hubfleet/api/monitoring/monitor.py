@@ -8,13 +8,17 @@ from functools import partial
 from hubfleet.aggregation.vector_store import VectorKind
 from hubfleet.api.monitoring.diagnosis import RECENT_UPDATE_ROUND_COUNT, Observation, diagnose_fleet
 from hubfleet.api.monitoring.fleet_status import FleetStatusExchange
-from hubfleet.api.monitoring.overview import build_overview, list_sites
+from hubfleet.api.monitoring.overview import build_overview
 from hubfleet.api.monitoring.round_log import RECENT_ROUND_COUNT, RoundLog
+from hubfleet.api.monitoring.site_states import list_sites
 from hubfleet.api.monitoring.site_traffic import SiteTrafficCounter
+from hubfleet.api.monitoring.stop_detector import StopDetector
 from hubfleet.api.monitoring.views import Health, Overview, RoundTimes, SiteView
 from hubfleet.api.schema import ExpiredUpdateList, ReplacedUpdateList, Status
 from hubfleet.consensus.messages import Condition
+from hubfleet.coordinator.outages import compute_clock_shift, estimate_report_shift
 from hubfleet.errors import HubfleetError, UnavailableError
+from hubfleet.ledger.round_report import RoundReport
 from hubfleet.peer.peer import Peer
 from hubfleet.runtime.tasks import get_time, run_concurrently
 
@@ -26,28 +30,13 @@ class FleetMonitor:
         self._peer = peer
         self._get_other_versions = get_other_versions
         self._round_log = RoundLog(peer.components)
-        self._fleet_status_exchange = FleetStatusExchange(peer, self._round_log)
-        self._traffic_counter = SiteTrafficCounter(peer.components)
+        self._stop_detector = StopDetector(peer.components)
+        self._fleet_status_exchange = FleetStatusExchange(peer, self._round_log, self._stop_detector)
+        self._traffic_counter = SiteTrafficCounter(peer)
         self._context = peer.components.context
-        self._running_time = self._resume_time = get_time()
 
     async def run(self) -> None:
-        await run_concurrently([self._traffic_counter.run(), self._monitor_pauses()])
-
-    async def _monitor_pauses(self) -> None:
-        while True:
-            self._detect_pause()
-            await asyncio.sleep(self._context.heartbeat_interval)
-
-    def _detect_pause(self) -> None:
-        """A pause that is long enough to time out the links makes this peer's view as empty as a restart does."""
-        now = get_time()
-        if (
-            now - self._running_time
-            > self._context.settings.failure_timeout - self._context.heartbeat_interval
-        ):
-            self._resume_time = now
-        self._running_time = now
+        await run_concurrently([self._traffic_counter.run(), self._stop_detector.run()])
 
     async def fetch_health(self) -> Health:
         self._round_log.start_backfill(RECENT_UPDATE_ROUND_COUNT)
@@ -108,11 +97,10 @@ class FleetMonitor:
             await self._fleet_status_exchange.fetch_fleet_status(),
             self._peer.components,
         )
-        self._detect_pause()
         write_error = self._peer.components.context.write_failures.get_error()
         status = Status.from_view(self._peer.get_status(), self._peer.trainer_error, write_error)
         is_connecting = (
-            get_time() - self._resume_time < 2 * self._context.settings.failure_timeout
+            self._stop_detector.has_just_resumed()
             and not status.is_fleet_unfounded
             and (status.state != "active" or fleet_status is None or fleet_status.is_quorum_read)
         )
@@ -123,6 +111,12 @@ class FleetMonitor:
         cleanup_seconds = (
             components.archive.compute_cleanup_seconds() + self._context.settings.failure_timeout
         )
+        unix_time = self._context.get_unix_time()
+        if fleet_status and (report := fleet_status.outage_report):
+            clock_shift = compute_clock_shift(unix_time, report.time)
+        else:
+            report = RoundReport.decode(self._context.ledger.record.body.report)
+            clock_shift = estimate_report_shift(report, components.follower, unix_time - get_time())
         return Observation(
             status=status,
             ledger=components.context.ledger,
@@ -132,6 +126,9 @@ class FleetMonitor:
             idle_seconds=idle_seconds,
             is_cleanup_pending=idle_seconds < cleanup_seconds,
             is_connecting=is_connecting,
+            training_records=self._peer.training_history.records,
+            outage_report=report,
+            clock_shift=clock_shift,
             other_versions=self._get_other_versions(),
             recent_rounds=self._round_log.list_entries(RECENT_ROUND_COUNT),
             are_promises_overdue=components.follower.has_voter_contact()

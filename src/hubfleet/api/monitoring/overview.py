@@ -2,24 +2,18 @@
 
 from collections.abc import Iterable
 
-import msgspec
-
-from hubfleet.api.monitoring.diagnosis import CONDITION_LABELS, Observation, diagnose_fleet
+from hubfleet.api.monitoring.diagnosis import Observation, diagnose_fleet
 from hubfleet.api.monitoring.round_log import MAX_SAMPLED_ROUND_COUNT, RoundLog
 from hubfleet.api.monitoring.site_comparison import compare_sites
+from hubfleet.api.monitoring.site_states import list_sites
 from hubfleet.api.monitoring.statistics import MAX_ISSUE_COUNT
 from hubfleet.api.monitoring.views import (
     DEFAULT_SITE_ROUND_COUNT,
     HubView,
     Overview,
-    SiteState,
-    SiteStatistics,
-    SiteView,
     UpdateIssue,
 )
 from hubfleet.consensus.messages import Condition
-from hubfleet.ledger.bitmap import decode_bitmap, list_bits
-from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import UpdateKey
 from hubfleet.ledger.replacement import REPLACED_REASON
 
@@ -63,67 +57,24 @@ def build_overview(observation: Observation, round_log: RoundLog, held_keys: Ite
     )
 
 
-def compute_site_lags(ledger: Ledger) -> dict[str, int]:
-    """Return the lag of each site that has a settled update in the staleness window or the latest round."""
-    lags: dict[str, int] = {}
-    unseen = ledger.roster.bitmap
-    for base_round, bitmap in sorted(ledger.settled.bitmaps.items(), reverse=True):
-        if peers := decode_bitmap(bitmap) & unseen:
-            unseen &= ~peers
-            for peer_id in list_bits(peers):
-                lags.setdefault(ledger.roster.by_id[peer_id].site, ledger.round - 1 - base_round)
-    for batch in ledger.record.body.batches:  # Their base rounds may be below the window.
-        for update in batch.iterate_updates():
-            if member := ledger.roster.by_id.get(update.peer):
-                lags.setdefault(member.site, ledger.round - 1 - update.base_round)
-    return lags
-
-
-def list_sites(observation: Observation, statistics: Iterable[SiteStatistics]) -> list[SiteView]:
-    ledger, lags, sites = observation.ledger, compute_site_lags(observation.ledger), []
-    for site in statistics:
-        peer_ids = ledger.roster.by_site[site.name]
-        live_peers, lag = observation.live_peers.intersection(peer_ids), lags.get(site.name)
-        groups = {"unreachable": set(peer_ids) - live_peers if live_peers else set()} | {
-            label: observation.peers_by_condition[condition] & live_peers
-            for condition, label in CONDITION_LABELS.items()
-        }
-        for label, group in (
-            observation.peers_by_other_release | observation.peers_by_update_problem
-        ).items():
-            groups[label] = group.intersection(peer_ids)
-        problems = observation.describe_groups(groups)
-        is_current = lag == 0 if ledger.round else not observation.contributors.isdisjoint(peer_ids)
-        state: SiteState = "healthy" if is_current or ledger.roster.is_paused else "lagging"
-        if not live_peers:
-            state = "unreachable" if observation.fleet_status else "unknown"
-        elif problems:
-            state = "degraded"
-        names = observation.list_names(peer_ids)
-        down_since = {name: observation.down_since[name] for name in names if name in observation.down_since}
-        fields = msgspec.structs.astuple(site) + (state, len(live_peers), lag, problems, names, down_since)  # noqa: RUF005
-        sites.append(SiteView(*fields))
-    return sites
-
-
 def _list_deferred_keys(observation: Observation, held_keys: Iterable[UpdateKey]) -> list[UpdateKey]:
     """Return the open keys that have missed a round, or whose round has no quorum, the oldest first."""
     ledger, fleet_status = observation.ledger, observation.fleet_status
-    is_stalled = observation.is_isolated
-    keys = {key for key in held_keys if key[1] < ledger.round or is_stalled}
+    is_stalled, trained_round = observation.is_isolated, observation.trained_round
+    keys = {key for key in held_keys if key[1] < trained_round or is_stalled}
     for peer_id, condition, base_round in fleet_status.notices if fleet_status else ():
-        if condition == Condition.DEFERRED_UPDATE:
+        if condition == Condition.DEFERRED_UPDATE and base_round < trained_round:
             keys.add((peer_id, base_round))
     open_keys = (key for key in keys if ledger.roster.is_owner(*key) and ledger.settled.is_open(key))
     return sorted(open_keys, key=lambda key: key[::-1])
 
 
 def _describe_deferrals(observation: Observation, keys: Iterable[UpdateKey]) -> list[UpdateIssue]:
-    ledger, fleet_status, issues = observation.ledger, observation.fleet_status, []
+    ledger, issues = observation.ledger, []
     for peer_id, base_round in keys:
         if observation.is_isolated:
             reason = "no quorum can commit it"
-        elif fleet_status and peer_id not in observation.live_peers:
+        elif observation.is_liveness_known and peer_id not in observation.live_peers:
             reason = "its peer is unreachable, and this peer holds a copy"
         elif peer_id in observation.contributors:
             reason = f"missed round {base_round + 1:,}; its peer has since delivered an update to the hubs"

@@ -86,8 +86,10 @@ class RoundLog:
         seconds = self._components.follower.accept_seconds if entry.summary.round == self._round else None
         if child and (value := child.brief_report.parent_accept_milliseconds) is not None:
             seconds = value / 1000
+        accept_sites = child.brief_report.last_sites.get("accept", ()) if child else ()
         return msgspec.structs.replace(
-            entry.compute_times(seconds), replaced_update_count=len(self.list_replaced_keys(entry))
+            entry.compute_times(seconds, accept_sites),
+            replaced_update_count=len(self.list_replaced_keys(entry)),
         )
 
     def summarize_sites(

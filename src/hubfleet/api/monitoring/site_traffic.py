@@ -5,10 +5,10 @@ from contextlib import suppress
 
 import numpy as np
 
-from hubfleet.components import PeerComponents
 from hubfleet.consensus.messages import Heartbeat
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.round_report import RoundReport, SiteReport, SiteTraffic
+from hubfleet.peer.peer import Peer
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.transport.channel import Message
 from hubfleet.transport.messenger import Reply
@@ -24,7 +24,8 @@ class AddTraffic(Message, frozen=True):
 class SiteTrafficCounter:
     """The site's live peers form a tree, whose root continues the total of the latest record."""
 
-    def __init__(self, components: PeerComponents) -> None:
+    def __init__(self, peer: Peer) -> None:
+        components, self._history = peer.components, peer.training_history
         self._context = components.context
         self._pending = np.zeros(2, np.int64)
         """The sent and received bytes that are neither passed to the parent nor in _totals."""
@@ -51,7 +52,7 @@ class SiteTrafficCounter:
                     await context.messenger.call(peer_ids[(index - 1) // CHILD_COUNT], request, bool)
                     self._pending -= pending
             else:
-                known = RoundReport.decode(record.body.report).sites.get(site, SiteReport())
+                known = RoundReport.decode(self._history.encoded_report).sites.get(site, SiteReport())
                 total = np.maximum(self._totals.get(site, 0), (known.sent_bytes, known.received_bytes))
                 self._totals = {site: total}
 

@@ -7,18 +7,19 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from struct import iter_unpack
-from typing import Self
+from typing import NamedTuple, Self
 
 import msgspec
 
 from hubfleet.api.monitoring.change_labels import describe_change
 from hubfleet.api.monitoring.views import RoundSummary, RoundTimes, SiteStatistics
-from hubfleet.ledger.bitmap import list_bits, make_bitmap
+from hubfleet.ledger.bitmap import decode_bitmap, has_bit, list_bits, make_bitmap
 from hubfleet.ledger.record import EncodedRecord, Rejection
 from hubfleet.ledger.roster import Roster
 from hubfleet.ledger.round_report import RoundReport, SiteReport
 
 MAX_ISSUE_COUNT = 100
+MIN_WAIT_SECONDS = 0.05  # A shorter phase is printed as 0.0 s, and has waited for no site.
 
 
 @dataclass(frozen=True)
@@ -38,7 +39,7 @@ class RoundEntry:
     @classmethod
     def from_record(cls, record: EncodedRecord) -> Self:
         body = record.body
-        late_ids = [update.peer for update in record.updates if update.base_round < body.round - 1]
+        late_ids = [update.peer for update in record.updates if record.get_staleness(update.base_round)]
         counts = len(record.updates), len(late_ids), len(body.rejections), record.live_peers.bit_count()
         return cls(
             RoundSummary(
@@ -57,35 +58,61 @@ class RoundEntry:
 
     @cached_property
     def brief_report(self) -> RoundReport:
-        """The report without its sites. Unless collect closed without a site, its last one is the latest arrival."""
+        """The report without its sites. Unless collect closed without a site, its last one is the latest arrival.
+
+        No site is late for a round that a change has closed before any update, or before the opening.
+        """
         report = RoundReport.decode(self.encoded_report)
         arrivals = {site: item.arrival_milliseconds for site, item in report.sites.items()}
         latest = max(((time, site) for site, time in arrivals.items() if time is not None), default=())
         report.last_sites["collect"] = report.last_sites.get("collect") or latest[1:]
+        if self.summary.change and not (arrivals and latest and report.phase_milliseconds.get("collect")):
+            report.last_sites["collect"] = ()
         return msgspec.structs.replace(report, sites={}, outages=())
 
-    def compute_times(self, accept_seconds: float | None) -> RoundTimes:
+    def compute_times(self, accept_seconds: float | None, accept_sites: Sequence[str] = ()) -> RoundTimes:
+        """Only the next record has accept_sites."""
         if not (report := self.brief_report).phase_milliseconds:
-            return RoundTimes()
+            return RoundTimes(change=self.summary.change)
         seconds = {phase: value / 1000 for phase, value in report.phase_milliseconds.items()}
         if accept_seconds is not None:
             seconds["accept"] = round(accept_seconds, 3)
         slowest_phase = max((phase for phase in seconds if phase != "period"), key=seconds.__getitem__)
+        failed_sites, missing_sites = (report.last_sites.get(phase, ()) for phase in ("failover", "prepare"))
+        sites = report.last_sites | {"failover": (*failed_sites, *missing_sites), "accept": accept_sites}
         return RoundTimes(
             round(report.time + (accept_seconds or 0.0), 3),
             round(sum(seconds.values()), 3),
             seconds,
             slowest_phase,
-            list(report.last_sites.get(slowest_phase, ())),
-            list(report.last_sites.get("failover", ())),
+            sorted(set(sites.get(slowest_phase, ()))) if seconds[slowest_phase] >= MIN_WAIT_SECONDS else [],
+            list(failed_sites),
+            change=self.summary.change,
         )
 
 
-def compute_down_times(report: RoundReport, roster: Roster, absent_peers: int | None) -> dict[str, float]:
-    """Return the Unix time at which a round last heard each of absent_peers, by default those of report."""
+class Outages(NamedTuple):
+    """See Health."""
+
+    down_since: dict[str, float]
+    last_heard: dict[str, float]
+
+
+def compute_outages(
+    report: RoundReport,
+    roster: Roster,
+    clock_shift: float,
+    absent_peers: int | None = None,
+    is_current: bool = True,
+) -> Outages:
+    """Describe absent_peers, by default those of report. Unless is_current, any of them may have returned since."""
     times = {peer_id: time for time, peer_ids in report.outages for peer_id in peer_ids}
-    peer_ids = list_bits(roster.bitmap & (make_bitmap(times) if absent_peers is None else absent_peers))
-    return {roster.get_name(item): round(times.get(item, report.time), 3) for item in peer_ids if report.time}
+    certain_peers = make_bitmap(times) & ~decode_bitmap(report.uncertain_peers) if is_current else 0
+    peers, outages = make_bitmap(times) if absent_peers is None else absent_peers, Outages({}, {})
+    for peer_id in list_bits(roster.bitmap & peers) if report.time else ():
+        target = outages.down_since if has_bit(certain_peers, peer_id) else outages.last_heard
+        target[roster.get_name(peer_id)] = round(times.get(peer_id, report.time) + clock_shift, 3)
+    return outages
 
 
 def compute_site_statistics(
@@ -98,14 +125,17 @@ def compute_site_statistics(
     """entries is ascending. The WAN bytes count from the totals of earlier. See SiteStatistics for replaced_owners."""
     arrivals: dict[str, list[float]] = {site: [] for site in sorted(sites)}
     values: dict[str, defaultdict[str, list[float]]] = {site: defaultdict(list) for site in arrivals}
-    latest, results = earlier.sites, []
+    latest, results = dict(earlier.sites), []
     missing_metrics: dict[str, list[str]] = {}
     for entry in entries:
         report = RoundReport.decode(entry.encoded_report)
-        latest = report.sites or latest
         for site, item in report.sites.items():
+            if item.sent_bytes:
+                latest[site] = item
             if site in arrivals and item.arrival_milliseconds is not None:
                 arrivals[site].append(item.arrival_milliseconds / 1000)
+                if entry.summary.round <= roster.last_replacement_round:
+                    continue
                 missing_metrics[site] = []
                 for name, (value,) in zip(report.metric_names, iter_unpack("<f", item.metrics), strict=False):
                     if math.isfinite(value):
@@ -115,7 +145,12 @@ def compute_site_statistics(
     last_counts = Counter(site for entry in entries for site in entry.brief_report.last_sites["collect"])
     # A round without updates, as in a pause, says nothing about a single site.
     active = [entry for entry in entries if entry.included_peers | entry.rejected_peers]
-    electorates = [roster.get_electorate(entry.summary.round) for entry in active]
+    electorates = [
+        entry.included_peers | entry.rejected_peers
+        if entry.summary.change
+        else roster.get_electorate(entry.summary.round)
+        for entry in active
+    ]
     replaced_counts = Counter(replaced_owners)
     for site, seconds in arrivals.items():
         peers = make_bitmap(roster.by_site[site])
@@ -139,6 +174,7 @@ def compute_site_statistics(
                 max(0, last.received_bytes - first.received_bytes),
                 {name: statistics.fmean(items) for name, items in values[site].items()},
                 missing_metrics.get(site, []),
+                sum(entry.summary.round > roster.last_replacement_round for entry in entries),
             )
         )
     return results

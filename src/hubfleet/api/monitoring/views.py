@@ -49,7 +49,9 @@ class Health(Status, frozen=True, kw_only=True):
     awaited_peers: list[str]
     """In the phase waiting_for_start, the peers that are absent or cannot vote."""
     down_since: dict[str, float]
-    """For each unreachable peer, the Unix time of the last round that heard it."""
+    """The Unix time at which each unreachable peer has left the fleet, by this peer's clock, if that is known."""
+    last_heard: dict[str, float]
+    """For the other unreachable peers, the latest time at which they are known to have answered."""
 
 
 class RoundTimes(msgspec.Struct, frozen=True):
@@ -63,18 +65,20 @@ class RoundTimes(msgspec.Struct, frozen=True):
     slowest_phase: RoundPhase | None = None
     """Apart from period."""
     waited_for: list[str] = []
-    """The sites that ended slowest_phase."""
+    """The sites that ended slowest_phase. Empty if they are unknown, or the phase has taken no time."""
     failed_sites: list[str] = []
     """Those of the coordinator or the hubs that the last failover replaced."""
     replaced_update_count: int = 0
     """The updates that the round's new model has rejected, among the members that have answered so far."""
+    change: str | None = None
+    """As in RoundSummary."""
 
 
 class RoundSummary(msgspec.Struct, frozen=True):
     round: int
     update_count: int
     late_update_count: int
-    """Included updates that had been deferred by at least one round."""
+    """Included updates whose base model is older than the parent's."""
     rejected_update_count: int
     present_peer_count: int
     metrics: dict[str, float]
@@ -85,7 +89,10 @@ class RoundSummary(msgspec.Struct, frozen=True):
 
 
 class SiteStatistics(msgspec.Struct, frozen=True):
-    """Over a range of rounds. A share counts the site's peers in each round that has any update."""
+    """Over a range of rounds. A share counts the site's peers in each round that has any update.
+
+    A change does not wait for updates, so its round counts only for their owners.
+    """
 
     name: str
     peer_count: int
@@ -105,16 +112,21 @@ class SiteStatistics(msgspec.Struct, frozen=True):
     metrics: dict[str, float]
     missing_metrics: list[str]
     """Those of the last round with the site's update, for which the site had no finite value."""
+    metric_round_count: int
+    """Of the rounds that the metrics cover: those after the latest replacement of the model."""
 
 
 class SiteView(SiteStatistics, frozen=True):
     state: SiteState
     heard_peer_count: int
     lag: int | None
-    """Rounds since the site's newest settled update was due, or None if it has none in the staleness window."""
+    """Rounds since the site's newest settled update was due, without those of changes and pauses. None if it has no
+    update in the staleness window."""
     problems: list[str]
     peers: list[str]
     down_since: dict[str, float]
+    last_heard: dict[str, float]
+    """Both as in Health."""
 
 
 class ColumnComparison(msgspec.Struct, frozen=True):

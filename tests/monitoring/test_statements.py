@@ -1,7 +1,4 @@
-"""The reports that are known to be wrong or missing. Each test asserts the right behaviour.
-
-A failed set-up raises Violation, TimeoutError or pytest's Failed, so that it is no expected failure.
-"""
+"""What the status, the rounds and the metrics say after changes, stops and recoveries."""
 
 import asyncio
 import subprocess
@@ -22,17 +19,14 @@ from simulator import FleetConfig, Simulation, create_sites
 from tests.launcher import support
 from tests.monitoring.test_alerts import RULES_PATH
 from tests.monitoring.test_diagnosis import SETTLE_SECONDS, MonitoredFleet, run_fleet
-from tests.monitoring.test_round_reports import fetch_times, get_unix_time
+from tests.monitoring.test_round_reports import fetch_sites, fetch_times, get_unix_time
 from tests.programs import find_program
 from tests.simulation import test_membership, test_unusual_deltas
 from tests.simulation.test_controls import commit_change
+from tests.simulation.test_model_replacement import choose_model, set_model
 from tests.simulation.test_recovery import recover_fleet
 
 DEFAULT_TIMING = {"round_period": 300.0, "collect_timeout": 180.0}
-
-
-def mark_known_issue(reason, strict=True):
-    return pytest.mark.xfail(strict=strict, raises=AssertionError, reason=reason)
 
 
 def read_samples(host, create_collector):
@@ -45,7 +39,6 @@ def read_site_values(host, name):
     return {sample.labels["site"]: sample.value for sample in samples if sample.name == name}
 
 
-@mark_known_issue("the metrics describe the latest record, also if a change has closed it empty")
 def test_pin_after_each_trained_round_raises_no_alert(tmp_path):
     series = {}
     with run_fleet(2, 2, 1, **DEFAULT_TIMING) as fleet:
@@ -78,7 +71,6 @@ def test_pin_after_each_trained_round_raises_no_alert(tmp_path):
     result.check_returncode()
 
 
-@mark_known_issue("the metrics describe the latest record, also if a change has closed it empty")
 def test_site_metrics_outlast_the_empty_round_of_a_pin():
     with run_fleet(2, 2, 1, **DEFAULT_TIMING) as fleet:
         host = fleet.hosts[0]
@@ -89,7 +81,6 @@ def test_site_metrics_outlast_the_empty_round_of_a_pin():
         assert read_site_values(host, "hubfleet_site_metric") == losses
 
 
-@mark_known_issue("the metrics of all base rounds are merged, and evaluated_round is always the parent")
 def test_metrics_of_a_round_with_a_late_update_describe_its_evaluated_round(monkeypatch):
     weights = {"weight": np.zeros(4, np.float32)}
     with test_unusual_deltas.run_fleet(monkeypatch, weights, site_sizes=(2, 2)) as simulation:
@@ -114,7 +105,6 @@ def test_metrics_of_a_round_with_a_late_update_describe_its_evaluated_round(monk
     assert view.evaluated_round in (None, view.metrics["evaluated"])
 
 
-@mark_known_issue("the prepare phase records no site that it has waited for", strict=False)
 def test_round_names_a_site_that_is_killed_just_after_the_previous_commit():
     with run_fleet(3, 3, 2, 2, training_time=0.5, round_period=0.0, collect_timeout=30.0, seed=1) as fleet:
         simulation = fleet.simulation
@@ -133,7 +123,6 @@ def test_round_names_a_site_that_is_killed_just_after_the_previous_commit():
         assert site in times.waited_for + times.failed_sites, times
 
 
-@mark_known_issue("the prepare phase records no site that it has waited for", strict=False)
 def test_round_names_the_sites_of_a_majority_that_was_stopped():
     with run_fleet(3, 3, 2, 2) as fleet:
         simulation, observer, stopped_hosts = (
@@ -154,7 +143,6 @@ def test_round_names_the_sites_of_a_majority_that_was_stopped():
         assert {"s0", "s1"} & {*times.waited_for, *times.failed_sites}, times
 
 
-@mark_known_issue("a peer without a trainer counts as training, until 3 rounds lack its update")
 def test_site_that_restarts_without_its_trainer_is_not_healthy(monkeypatch):
     with run_fleet(3, 3, 2, **DEFAULT_TIMING) as fleet:
         simulation, observer = fleet.simulation, fleet.hosts[0]
@@ -170,7 +158,6 @@ def test_site_that_restarts_without_its_trainer_is_not_healthy(monkeypatch):
         assert fleet.fetch_health(observer).level != "healthy"
 
 
-@mark_known_issue("down_since is the time of the previous commit")
 def test_box_that_is_killed_during_a_long_round_is_down_since_then():
     with run_fleet(3, 2, 2, **DEFAULT_TIMING) as fleet:
         fleet.simulation.run_for(200.0)
@@ -186,7 +173,6 @@ def test_box_that_is_killed_during_a_long_round_is_down_since_then():
         assert down_since.get(lost_host.name, kill_time) == pytest.approx(kill_time, abs=SETTLE_SECONDS)
 
 
-@mark_known_issue("a removed peer takes the members that refuse it for absent")
 def test_removed_peer_reports_no_running_box_as_down():
     with run_fleet(3, 2, 2) as fleet:
         test_membership.commit_change(fleet.simulation, fleet.hosts[0], removed=[removed := fleet.hosts[-1]])
@@ -195,7 +181,6 @@ def test_removed_peer_reports_no_running_box_as_down():
         assert fleet.fetch_overview(removed).health.down_since == {}
 
 
-@mark_known_issue("a first start cannot be told from that of a re-imaged box")
 def test_status_at_a_first_start_advises_no_deletion():
     with Simulation(FleetConfig(create_sites(2, 2, 1))) as simulation:
         fleet = MonitoredFleet(simulation)
@@ -206,7 +191,6 @@ def test_status_at_a_first_start_advises_no_deletion():
         assert "delete" not in fleet.fetch_health(fleet.hosts[0]).summary
 
 
-@mark_known_issue("equal staging errors are not grouped")
 def test_members_warns_once_while_every_box_checks_a_release(capsys):
     with support.run_fleet(peers=5) as fleet:
         reports = {path.name: ReleaseReport("1.0.0", (), UNFINISHED_ERROR) for path in fleet.paths}
@@ -216,7 +200,6 @@ def test_members_warns_once_while_every_box_checks_a_release(capsys):
     assert capsys.readouterr().err.count(UNFINISHED_ERROR) == 1
 
 
-@mark_known_issue("the record of a recovery has no report, and a missing total is exported as 0")
 def test_wan_counter_does_not_fall_at_a_recovery():
     with run_fleet(2, 2, 1, 5) as fleet:
         simulation, host, name = fleet.simulation, fleet.hosts[0], "hubfleet_site_wan_sent_bytes_total"
@@ -228,3 +211,78 @@ def test_wan_counter_does_not_fall_at_a_recovery():
         recover_fleet(simulation, host)
 
         assert read_site_values(host, name).get("s0", sent_bytes) >= sent_bytes
+
+
+def test_change_hides_no_round_without_updates():
+    with run_fleet(2, 2, 1, round_period=60.0) as fleet:
+        simulation, host = fleet.simulation, fleet.hosts[0]
+        simulation.workload.is_submitting = False
+        simulation.wait_for_round(4, fleet.hosts)
+        simulation.wait_for_round(commit_change(simulation, pins={ALL_SITES: 2}), fleet.hosts)
+
+        assert "round 4 included no update" in fleet.fetch_health(host).problems
+        assert {site.state for site in fetch_sites(fleet, host, 5).values()} == {"lagging"}
+
+
+def test_no_site_is_lagging_after_a_resume():
+    with run_fleet(2, 2, 1, round_period=60.0, training_time=30.0, collect_timeout=50.0) as fleet:
+        simulation, host = fleet.simulation, fleet.hosts[0]
+        simulation.wait_for_round(commit_change(simulation, is_paused=True) + 3, fleet.hosts)
+        simulation.wait_for_round(commit_change(simulation, is_paused=False), fleet.hosts)
+
+        assert fleet.fetch_health(host).problems == []
+        assert {(site.state, site.lag) for site in fetch_sites(fleet, host, 5).values()} == {("healthy", 0)}
+
+
+def test_site_metrics_start_after_a_rollback():
+    with run_fleet(1, 1, 1) as fleet:
+        simulation, host = fleet.simulation, fleet.hosts[0]
+        simulation.workload.scale = 100.0  # The loss is an update's norm.
+        simulation.wait_for_round(6, fleet.hosts)
+        simulation.workload.scale = 1.0
+        round_number = set_model(simulation, host, *choose_model(simulation, "rollback"))
+        simulation.wait_for_round(round_number + 2, fleet.hosts)
+
+        sites = fetch_sites(fleet, host, 20).values()
+
+        assert fetch_times(fleet, host, round_number).change == "rollback to round 1"
+        assert all(site.metrics["loss"] <= 2 and site.metric_round_count == 2 for site in sites)
+
+
+def test_error_of_several_lines_is_one_line_of_the_status():
+    with run_fleet(2, 1) as fleet:
+        fleet.hosts[0].peer.trainer_error = "cannot load:\n\tsize mismatch"
+
+        assert "trainer fails: cannot load: size mismatch" in fleet.fetch_health(fleet.hosts[0]).summary
+
+
+def test_outage_starts_by_the_clock_of_the_asked_peer():
+    with run_fleet(2, 2, 2, 1) as fleet:
+        simulation, (*others, lost_host) = fleet.simulation, fleet.hosts
+        for host in others:
+            host.set_wall_clock_offset(3600.0 * (host.id - 3))
+        simulation.wait_for_round(4, fleet.hosts)
+        kill_times = {host: get_unix_time(host) for host in others}
+        lost_host.kill()
+
+        for host in others:
+            simulation.run_for(SETTLE_SECONDS)
+            expected = pytest.approx({lost_host.name: kill_times[host]}, abs=10, rel=0)
+            assert fleet.fetch_health(host).down_since == expected
+
+
+def test_round_names_the_site_of_its_longest_collection():
+    with run_fleet(2, 2, 2, 2, training_time=0.5, round_period=0.0, collect_timeout=60.0) as fleet:
+        simulation = fleet.simulation
+        simulation.workload.fixed_training_times[slow_host := fleet.hosts[-1]] = 30.0
+        simulation.wait_for_round(4, fleet.hosts)
+        simulation.run_for(20.0)
+        (coordinator,) = simulation.find_hosts_with_role("coordinator")
+        state, round_number = coordinator.peer.driver.coordinator.round, coordinator.ledger.round + 1
+        slow_host.loop.call_now(partial(slow_host.peer.skip_round, round_number - 1))
+        coordinator.loop.call_now(lambda: state._start_plan(coordinator.loop.time()))
+        simulation.wait_for_round(round_number, fleet.hosts)
+
+        times = fetch_times(fleet, coordinator, round_number)
+
+        assert (times.slowest_phase, times.waited_for) == ("collect", [slow_host.site])
