@@ -4,7 +4,9 @@ import asyncio
 import io
 
 from hubfleet.aggregation import running_sum, weighted_sum
+from hubfleet.aggregation.vector_files import VectorFiles
 from hubfleet.ledger.roster import Precision, Settings
+from hubfleet.runtime.memory_limit import PEER_BUFFER_COUNT, ROUND_BUFFER_COUNT, MemoryLimit
 from simulator import Simulation, create_sites
 from tests.simulation.fleets import create_config, find_host_with_role, run_to_round
 from tests.simulation.test_faulty_machines import list_accused
@@ -65,3 +67,23 @@ def test_wrong_running_sum_is_not_committed_and_only_its_hub_is_named(monkeypatc
         monkeypatch.undo()
         simulation.finish()
     assert (len(view.updates), list_accused(timeline)) == (7, [host.name])
+
+
+def test_sums_fit_beside_a_round_in_the_documented_memory(monkeypatch):
+    add_to_sums, byte_counts = VectorFiles._add_to_running_sums, []
+
+    def record_size(files, entry, pieces):
+        add_to_sums(files, entry, pieces)
+        byte_counts.append(sum(item.byte_count for item in files.running_sums.values()))
+
+    monkeypatch.setattr(VectorFiles, "_add_to_running_sums", record_size)
+    settings = Settings(round_period=0.0, collect_timeout=180.0, precision=Precision.COMPACT, hub_count=1)
+    config = create_config(create_sites(*[9] + [1] * 8), settings=settings, dense_value_count=2**16)
+    with Simulation(config, 1) as simulation:
+        model_size = len(simulation.initial_model)
+        for host in simulation.hosts:
+            host.memory_limit = MemoryLimit("the limit", PEER_BUFFER_COUNT * model_size)
+        assert len(run_to_round(simulation, 2).updates) == 17
+        simulation.finish()
+    # A role exceeds its half by at most the last input.
+    assert model_size < max(byte_counts) <= ((PEER_BUFFER_COUNT - ROUND_BUFFER_COUNT) / 2 + 0.5) * model_size

@@ -138,12 +138,15 @@ class Entry:
 class VectorFiles:
     """Every method blocks, and raises OSError unless it says otherwise."""
 
-    def __init__(self, disk: Disk, codec: VectorCodec, peer_id: int) -> None:
+    def __init__(
+        self, disk: Disk, codec: VectorCodec, peer_id: int, get_sum_limit: Callable[[], int]
+    ) -> None:
         self.can_read = True
         self.running_sums: dict[tuple[bool, int, int], RunningSum[Entry]] = {}
         """By Entry.is_shard, the base round and the chunk index."""
         self.buffered_bytes = 0
         """Of Entry.buffers. Only the event loop changes it."""
+        self._get_sum_limit = get_sum_limit
         self._peer_id = peer_id
         self._disk = disk
         self._codec = codec
@@ -215,7 +218,7 @@ class VectorFiles:
         vector_size = self._codec.layout.vector_size
         if (
             byte_count + self.buffered_bytes if is_shard else max(byte_count, vector_size)
-        ) > MAX_RUNNING_SUM_BYTES:
+        ) > self._get_sum_limit():
             return
         for index, group in itertools.groupby(pieces, lambda piece: piece.extent.start // size):
             chunk, key = list(group), (is_shard, entry.manifest.base_round, index)

@@ -106,7 +106,7 @@ class VectorStore:
         self._probe_disk = probe_disk
         self._current_plan = current_plan
         self._commit_time = self._space_error_time = -math.inf
-        self._files = VectorFiles(context.disk, self.codec, context.peer_id)
+        self._files = VectorFiles(context.disk, self.codec, context.peer_id, self._get_sum_limit)
         self._file_count = 0
         self._buffer_lock = asyncio.Lock()
         self._are_loaded_names_synced = True
@@ -292,14 +292,19 @@ class VectorStore:
             item for item in self.entries.values() if item.kind == VectorKind.UPDATE and not item.is_complete
         ]
 
+    def _get_sum_limit(self) -> int:
+        return min(
+            MAX_RUNNING_SUM_BYTES, self._context.memory_limit.compute_sum_bytes(self.layout.buffer_size)
+        )
+
     def get_buffer_limit(self) -> int:
-        """Return how many bytes of shards may be in memory. They share MAX_RUNNING_SUM_BYTES with their sums."""
+        """Return how many bytes of shards may be in memory. They share _get_sum_limit with their sums."""
         context, size = self._context, self.layout.vector_size
         has_room = context.memory_limit.has_room(self.layout.buffer_size, PEER_BUFFER_COUNT + 1)
         if not (context.settings.is_compact and has_room):
             return 0
         sum_bytes = int(MAX_SIZE_RATIO * size / context.roster.hub_count)
-        return max(0, min(size, MAX_RUNNING_SUM_BYTES - sum_bytes))
+        return max(0, min(size, self._get_sum_limit() - sum_bytes))
 
     def get_free_buffer_bytes(self) -> int:
         return max(0, self.get_buffer_limit() - self._files.buffered_bytes)

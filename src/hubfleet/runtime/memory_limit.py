@@ -36,6 +36,10 @@ class MemoryLimit(NamedTuple):
             f"but {self.name} is {self.limit_bytes // 10**6:,} MB"
         )
 
+    def compute_sum_bytes(self, buffer_bytes: int) -> int:
+        """Return the memory for the running sums of a hub, and again for those of a relay, which save only time."""
+        return max(0, self.spare_bytes - ROUND_BUFFER_COUNT * buffer_bytes) // 2
+
     def count_transfer_slots(self, buffer_bytes: int) -> int:
         """Return how many API transfers of each kind fit beside a round, and at least 1."""
         return max(
