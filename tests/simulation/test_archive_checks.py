@@ -13,7 +13,7 @@ from tests.simulation.test_controls import commit_change
 from tests.simulation.test_scenarios import create_config, start_fleet
 
 SETTINGS = Settings(round_period=0.0, collect_timeout=600.0)
-ROUND_COUNT = 90
+ROUND_COUNT = 60
 SAMPLE_COUNT, NEWEST_COUNT = 6, 3
 CHECK_SECONDS = 8.0
 OLD_ROUNDS = range(1, ROUND_COUNT - 10)

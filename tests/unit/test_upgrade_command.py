@@ -53,7 +53,7 @@ def create_command(commit_count):
     command.client.get_ledger.return_value = command.ledger
     command.admin.sign.return_value = bytes(64)
 
-    def commit_change(upgrade):
+    def commit_change(upgrade, restarts_peers=False):
         if len(command.ledger.admin_changes) == command.commit_count:
             raise UnavailableError("no quorum")
         command.ledger.admin_changes.append(Mock(**{"signed.decode.return_value.upgrade": upgrade}))

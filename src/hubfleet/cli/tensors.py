@@ -3,18 +3,17 @@
 from pathlib import Path
 
 from hubfleet.cli.common import JsonOption, PeerDirectoryOption, print_json, print_table
-from hubfleet.consensus.state import CHANGES_PATH
-from hubfleet.ledger.change import CommittedChange
+from hubfleet.consensus.state import CHANGES_PATH, read_changes
 from hubfleet.ledger.ledger import Ledger, resolve_model_format
 from hubfleet.ledger.replacement import ModelFormat
 from hubfleet.model.header import parse_header
 from hubfleet.provisioning.peer_directory import PeerDirectory
-from hubfleet.storage.durable import decode_with_checksum
 
 
 def _read_model_format(directory: PeerDirectory) -> ModelFormat:
-    genesis, path = directory.read_genesis(), directory.data_path / CHANGES_PATH
-    changes = decode_with_checksum(path.read_bytes(), tuple[CommittedChange, ...]) if path.exists() else ()
+    genesis, data_path = directory.read_genesis(), directory.data_path
+    has_log = (data_path / CHANGES_PATH).exists()
+    changes = read_changes(lambda path: (data_path / path).read_bytes()) if has_log else ()
     return resolve_model_format(genesis, changes or Ledger.from_genesis(genesis).changes)
 
 

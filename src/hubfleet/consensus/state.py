@@ -1,13 +1,14 @@
 """The state file: this peer's promise, vote, fence and ledger, replaced atomically as one value.
 
-The roster is not in it. The log of roster changes has a file of its own, written only when it grows,
-and so have the full blocks of the ancestry.
+The roster is not in it. The log of roster changes is a SegmentedLog, and so are the full blocks of the ancestry.
 """
 
 import asyncio
+import itertools
 import logging
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from typing import NamedTuple
 
 import msgspec
 
@@ -31,8 +32,8 @@ from hubfleet.storage.durable import (
     decode_with_checksum,
     encode_with_checksum,
     is_damage,
-    replace_file,
 )
+from hubfleet.storage.segmented_log import SegmentedLog, SegmentT, read_segments
 from hubfleet.storage.unique_file import (
     find_identity,
     is_same_identity,
@@ -47,6 +48,9 @@ logger = logging.getLogger(__name__)
 STATE_PATH = "state"
 CHANGES_PATH = "changes"
 ANCESTRY_PATH = "ancestry"
+SEGMENT_CHANGE_COUNT = 512
+SEGMENT_HASH_COUNT = 4096
+"""A file of either log grows to about 64 kB."""
 FIRST_MARKING_STORE_VERSION = 3
 """Earlier versions did not mark a replaced state file, so only its directory exposes a hard-link backup."""
 FIRST_ACTIVATING_STORE_VERSION = 4
@@ -103,6 +107,17 @@ class State(msgspec.Struct, frozen=True):
     own_base_rounds: tuple[int, ...] = ()
     """Includes the base round of every update that this store has acknowledged and snapshot has not settled.
     The round of snapshot is always listed, so that an update for the latest model needs no write."""
+
+
+def read_changes(read: Callable[[str], bytes]) -> tuple[CommittedChange, ...]:
+    """Return the stored log. read takes a path under data/. Raises OSError or ValueError."""
+    return tuple(itertools.chain(*read_segments(read, CHANGES_PATH, tuple[CommittedChange, ...])))
+
+
+class _StoredLedger(NamedTuple):
+    ledger: Ledger
+    change_segments: Sequence[Sequence[CommittedChange]] = ()
+    hash_segments: Sequence[bytes] = ()
 
 
 def _read_state(disk: Disk) -> tuple[State, int, str, bool]:
@@ -171,6 +186,8 @@ class DurableState:
         self._identity: str | None = None
         self._saved_roster_version = context.roster.version
         self._saved_block_count = 0
+        self._change_log = SegmentedLog(context.disk, CHANGES_PATH, SEGMENT_CHANGE_COUNT)
+        self._hash_log = SegmentedLog(context.disk, ANCESTRY_PATH, SEGMENT_HASH_COUNT * DIGEST_SIZE)
         self._requested = Signal()
         context.ledger_changed.subscribe(self._on_ledger_changed)
 
@@ -210,7 +227,7 @@ class DurableState:
             if state.first_abandoned_round is not None:
                 state = self._discard_ledger(state)
             with self.refuse_failed_migration():
-                ledger = await self._load_ledger(state.snapshot)
+                stored = await self._load_ledger(state.snapshot)
         except StoreFormatError:
             raise
         except FileNotFoundError:
@@ -224,8 +241,12 @@ class DurableState:
                 raise ConfigurationError(f"cannot read the state file: {error}") from error
             self.fence_lost_store(f"the state file is damaged: {error}")
             return True
-        context.adopt(ledger)
+        context.adopt(stored.ledger)
         self._saved_roster_version = context.roster.version
+        self._change_log.resume(stored.change_segments, context.roster.version)
+        if stored.hash_segments:
+            self._saved_block_count = len(blocks := context.ledger.ancestry.blocks)
+            self._hash_log.resume(stored.hash_segments, sum(map(len, blocks)))
         self.fence, self.is_unused, self.is_activated = state.fence, state.is_unused, state.is_activated
         self.incarnation, self.registry, self.saved = state.incarnation, state.registry, state
         self.own_base_rounds, self._written_base_rounds = set(state.own_base_rounds), state.own_base_rounds
@@ -247,7 +268,7 @@ class DurableState:
         with suppress(OSError, ValueError, StoreFormatError):
             state, *_ = await disk.run(lambda: _read_state(disk))
             if state.fleet_id == self._fleet_id and state.first_abandoned_round is None:
-                return await self._load_ledger(state.snapshot)
+                return (await self._load_ledger(state.snapshot)).ledger
         return self._context.ledger
 
     def _load_epochs(self, state: State) -> None:
@@ -293,26 +314,28 @@ class DurableState:
             branches=(),
         )
 
-    async def _load_ledger(self, snapshot: Snapshot) -> Ledger:
+    async def _load_ledger(self, snapshot: Snapshot) -> _StoredLedger:
         """Raises CorruptionError or ValueError if snapshot, with the log of changes, is not a valid ledger."""
         provisioned = self._context.ledger
         body = snapshot.commit.to_commit().record.body
         if body.round < provisioned.round:
-            return provisioned
-        changes: tuple[CommittedChange, ...] = ()
+            return _StoredLedger(provisioned)
+        change_segments: list[tuple[CommittedChange, ...]] = []
         unchanged_rosters = provisioned.roster, apply_legacy_changes(provisioned.roster, ())
         if all(body.roster_digest != roster.digest for roster in unchanged_rosters):
-            changes = decode_with_checksum(await self._read_log(CHANGES_PATH), tuple[CommittedChange, ...])
-        hashes = b""
+            change_segments = await self._read_log(CHANGES_PATH, tuple[CommittedChange, ...])
+        hash_segments: list[bytes] = []
         size = (body.round - snapshot.ancestry_first_round) * DIGEST_SIZE - len(snapshot.ancestor_hashes)
         if body.ancestry_digest and size:
-            hashes = decode_with_checksum(await self._read_log(ANCESTRY_PATH), bytes)[:size]
-        return provisioned.skip_to(snapshot, changes[provisioned.roster.version :], hashes)
+            hash_segments = await self._read_log(ANCESTRY_PATH, bytes)
+        changes = list(itertools.chain(*change_segments))[provisioned.roster.version :]
+        ledger = provisioned.skip_to(snapshot, changes, b"".join(hash_segments)[:size])
+        return _StoredLedger(ledger, change_segments, hash_segments)
 
-    async def _read_log(self, path: str) -> bytes:
+    async def _read_log(self, path: str, segment_type: type[SegmentT]) -> list[SegmentT]:
         disk = self._context.disk
         try:
-            return await disk.run(lambda: disk.read(path))
+            return await disk.run(lambda: read_segments(disk.read, path, segment_type))
         except FileNotFoundError:
             raise CorruptionError(f"the file {path!r} is missing") from None
 
@@ -457,10 +480,12 @@ class DurableState:
 
         if ledger.roster.version > self._saved_roster_version:
             # The log comes first. A state that is older than the log ignores the newer entries.
-            await disk.run(lambda: replace_file(disk, CHANGES_PATH, encode_with_checksum(ledger.changes)))
+            await disk.run(lambda: self._change_log.append(lambda index: ledger.changes[index:]))
             self._saved_roster_version = ledger.roster.version
         if len(blocks := ledger.ancestry.blocks) > self._saved_block_count:
-            await disk.run(lambda: replace_file(disk, ANCESTRY_PATH, encode_with_checksum(b"".join(blocks))))
+            await disk.run(
+                lambda: self._hash_log.append(lambda offset: b"".join(blocks[offset // len(blocks[0]) :]))
+            )
             self._saved_block_count = len(blocks)
         self._identity = None  # A write that fails may have replaced the file.
         state, self._identity = await disk.run(write_state)

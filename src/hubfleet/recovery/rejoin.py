@@ -8,11 +8,10 @@ from functools import partial
 from hubfleet.aggregation.vector_store import UPDATE_DIRECTORY
 from hubfleet.archive.symbol_file import SYMBOL_DIRECTORY
 from hubfleet.components import PeerComponents
-from hubfleet.consensus.state import CHANGES_PATH
-from hubfleet.ledger.change import CommittedChange
+from hubfleet.consensus.state import read_changes
 from hubfleet.ledger.roster import Roster
 from hubfleet.storage.disk import Disk
-from hubfleet.storage.durable import TEMPORARY_SUFFIX, decode_with_checksum
+from hubfleet.storage.durable import TEMPORARY_SUFFIX
 from hubfleet.store.abandoned_addresses import add_abandoned_addresses
 from hubfleet.store.files import ABANDONED_DIRECTORY, ARCHIVE_DIRECTORY, RECENT_DIRECTORY
 from hubfleet.store.round_store import RoundStore
@@ -55,7 +54,7 @@ async def _abandon_files(components: PeerComponents, first_round: int) -> None:
 def _save_addresses(disk: Disk, first_roster: Roster) -> None:
     """The peer goes back to its provisioned ledger, whose addresses may all be outdated. Blocks."""
     try:
-        changes = decode_with_checksum(disk.read(CHANGES_PATH), tuple[CommittedChange, ...])
+        changes = read_changes(disk.read)
     except (OSError, ValueError):
         return
     add_abandoned_addresses(disk, first_roster, changes)
