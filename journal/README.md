@@ -131,6 +131,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A returning box started again if its site's importer stopped](awaited-import-lost.md)
 - [A returning box waited for the paused peers of its site](catch-up-beside-paused-peers.md)
 - [A series of changes restarted a download again and again](changes-restarted-a-download.md)
+- [A site went back to a download that it had abandoned](restarted-download-was-rejoined.md)
 - [A site whose peers could not dial each other was found too slowly](site-without-dials-not-found.md)
 - [A site with a saturated uplink lags although its downlink is fast](saturated-uplink-delays-downloads.md)
 - [A third of the fleet loses power with the coordinator](failover-during-the-download.md)
@@ -178,6 +179,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Slow links, and link rates that are missing or wrong](slow-links.md)
 - [The control traffic of a thin site uses one link](thin-sites.md)
 - [The dials of a large site congest its slow link (fixed for 13 peers at 128 kbit/s)](dial-storm-of-a-large-site.md)
+- [The importers of a fast site divided the uplink of a slow majority](importers-divided-a-slow-uplink.md)
 - [The uplink's rate is measured by a meter](uplink-meter.md)
 - [Transport: mutual TLS on a non-blocking socket](transport.md)
 - [Uploads that never finished](very-slow-uploads.md)
@@ -556,6 +558,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A rounded update exceeded `--max-update-norm` after a switch to `exact`](rounded-update-after-a-switch-to-exact.md)
 - [A site missed the candidate's heartbeat after a change of its parent](new-parent-in-the-heartbeat-tree.md)
 - [A slow majority committed rounds faster than they left it](slow-majority.md)
+- [Every peer of a site imported after an outage](every-peer-imported-after-an-outage.md)
 - [Few sources left a link with a long round trip idle](few-sources-at-a-long-round-trip.md)
 - [Four kinds of Flower app passed the check and trained another model](flower-rules-beyond-the-probe.md)
 - [Hung disks in one site delay an acknowledgement (open)](hung-disks-in-one-site.md)
@@ -601,6 +604,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 ## Tests, checks and the code's structure
 
 - [A stored fleet as a test fixture](store-fixture.md)
+- [A sweep of fleets without a warning, for promises P4 and P5](sweep-of-deadlines.md)
 - [Baseline](baseline.md)
 - [Contradictions between the documents](document-contradictions.md)
 - [Independent promise check](promise-check.md)

@@ -7,13 +7,14 @@ import statistics
 import sys
 import time
 from collections import Counter
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, as_completed
 from functools import partial
 from typing import Annotated
 
 import typer
 from threadpoolctl import threadpool_limits
 
+from simulator.deadlines.runner import run_deadline_seed
 from simulator.faults.injector import list_fault_names
 from simulator.runner import CHANGE_PROBABILITY, MAINTENANCE_PROBABILITY, SeedResult, run_seed
 from simulator.scenarios.known_failures import KNOWN_FAILURES
@@ -140,6 +141,37 @@ def replay_scenario(
     result = run_scenario(SCENARIOS[name], seed, sys.stdout, log)
     print("\n".join(result.failures) or "passed")
     raise typer.Exit(int(bool(result.failures)))
+
+
+@app.command("deadlines")
+def run_deadline_seeds(
+    seeds: Annotated[str, typer.Option(help="FIRST:END, with END excluded.")] = "0:100",
+    jobs: Annotated[int, typer.Option(min=1, help="The number of processes.")] = os.cpu_count() or 1,
+) -> None:
+    """Run fleets with slow links for which `init` gives no warning, and exit with 1 if one misses P4 or P5."""
+    results = []
+    with ProcessPoolExecutor(jobs, initializer=threadpool_limits, initargs=(1,)) as executor:
+        futures = [executor.submit(run_deadline_seed, seed) for seed in _parse_seed_range(seeds)]
+        for future in as_completed(futures):
+            results.append(future.result())
+            print(str(results[-1])[: 2 * MAX_VIOLATION_CHARACTERS], flush=True)
+    failed_count = sum(result.violation is not None for result in results)
+    print(
+        f"seeds: {len(results)}, failed: {failed_count}, "
+        f"longest lag: {max(result.max_lag for result in results):.0f} s, "
+        f"longest commit gap: {max(result.longest_commit_gap for result in results):.0f} s, "
+        f"CPU: {sum(result.cpu_seconds for result in results):.0f} s"
+    )
+    raise typer.Exit(int(failed_count > 0))
+
+
+@app.command("replay-deadlines")
+def replay_deadline_seed(
+    seed: int, log: Annotated[bool, typer.Option("--log", help="Also print the peers' log lines.")] = False
+) -> None:
+    """Run one seed of `deadlines`, and print its timeline of faults, commands and commits."""
+    print(result := run_deadline_seed(seed, sys.stdout, log))
+    raise typer.Exit(int(result.violation is not None))
 
 
 def _run_named_scenario(name: str, seed: int) -> ScenarioResult:

@@ -1,6 +1,8 @@
 """Promise P4 beside whatever else takes a site's link or its time: a commit, a pin, symbols and round trips."""
 
 import contextlib
+import math
+from types import SimpleNamespace
 
 import pytest
 
@@ -84,16 +86,7 @@ def test_site_with_an_overstated_rate_that_returns_before_a_commit_catches_up_in
         assert measure_max_lag(simulation, site, 4) < 60
 
 
-SLOW_FIRST_DOWNLOAD = pytest.mark.xfail(
-    raises=AssertionError,
-    strict=False,
-    reason="a download of a site of 3 can take far longer than its link needs",
-)
-
-
-@pytest.mark.parametrize(
-    ("site_size", "seed"), [(1, 0), (3, 0), pytest.param(3, 6, marks=SLOW_FIRST_DOWNLOAD)]
-)
+@pytest.mark.parametrize(("site_size", "seed"), [(1, 0), (3, 0), (3, 6)])
 def test_commits_sooner_than_the_period_leave_a_site_at_most_two_downloads_behind(site_size, seed):
     """A change's round does not wait for the period, and each one finds the download less than half done."""
     download_seconds, settings = 24, Settings(300.0, 10.0)
@@ -115,6 +108,66 @@ def test_commits_sooner_than_the_period_leave_a_site_at_most_two_downloads_behin
             held_round = min(host.peer.components.disseminator.held_round for host in site)
             lag = simulation.now - commit_times.get(held_round + 1, simulation.now)
             assert lag < 2 * download_seconds + 7
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_site_that_restarts_a_download_neither_returns_to_it_nor_imports_two_at_once(seed):
+    with run_fleet(3, 24, Settings(60.0, 10.0), seed=seed, training_time=0.5) as (simulation, site, others):
+        simulation.partition(site, others)
+        simulation.wait_for_round(2, others)
+        simulation.run_for(60 - 8.5)
+        simulation.heal_all()
+        simulation.wait_for_round(latest_round := 3)
+        simulation.run_for(0.3)
+        target_rounds = set()
+
+        while any(host.peer.components.disseminator.held_round < latest_round for host in site):
+            downloads = [host.peer.components.disseminator._download for host in site]
+            target_rounds.update(item.target.round for item in downloads if item)
+            simulation.run_for(0.05)
+
+        assert target_rounds == {latest_round}
+
+
+def test_download_of_an_old_delta_goes_on_when_its_only_source_becomes_a_hub():
+    with run_fleet(1, 20, Settings(300.0, 10.0), other_count=3) as (simulation, site, others):
+        simulation.partition(site, others)
+        simulation.wait_for_round(2, others)
+        simulation.heal_all()
+        components = site[0].peer.components
+        disseminator = components.disseminator
+        simulation.run_until(
+            lambda: disseminator._download and disseminator._download.buffer.chunks, 20, "a chunk"
+        )
+        disseminator._download.is_catch_up = True
+        hubs = tuple(host.id for host in others)
+        disseminator._current_plan = SimpleNamespace(plan=SimpleNamespace(hubs=hubs), open_time=math.inf)
+        disseminator._download.policy.find_new_source = lambda *arguments: None
+        transfers = record_transfers(simulation)
+
+        simulation.run_for(8)
+
+        assert sum(item.size for item in transfers if item.destination is site[0]) > 0.8 * 8 / 20
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_site_that_is_cut_off_during_a_download_returns_with_one_importer(seed):
+    site_size = 9
+    with run_fleet(site_size, 20, Settings(60.0, 10.0), other_count=12, seed=seed) as fleet:
+        simulation, site, others = fleet
+        simulation.wait_for_round(2)
+        simulation.run_for(3)
+        simulation.partition(site, others)
+        simulation.wait_for_round(3, others)
+        simulation.run_for(10)
+        transfers = record_transfers(simulation)
+
+        simulation.heal_all()
+
+        simulation.wait_for_round(3, site)
+        imports = [item for item in transfers if item.is_wan and item.destination in site]
+        assert len({item.destination for item in imports}) <= 3
+        assert sum(item.size for item in imports) < 1.2
 
 
 @pytest.mark.xfail(raises=Violation, strict=True, reason="the change of a replacement is a whole model")

@@ -1,6 +1,5 @@
 """The dials of an isolated site must neither congest its link nor exceed its flow limit."""
 
-import asyncio
 import bisect
 
 import pytest
@@ -10,30 +9,15 @@ from hubfleet.overlay import reachability
 from hubfleet.overlay.links import Links
 from simulator import FleetConfig, Simulation, create_sites
 from simulator.config import Site
+from simulator.link_costs import HANDSHAKE_BYTES, patch_handshake_costs
 from simulator.network import NetworkInterface
 from tests.simulation.test_search import run_regular_fleet
 
-HANDSHAKE_BYTES = 3000  # In each direction, with packet headers.
-
 
 @pytest.fixture
-def charge_handshakes(monkeypatch):
-    """Make each handshake use link time until it ends or is cancelled."""
-    connect = NetworkInterface.connect
-
-    async def connect_with_traffic(interface, peer_id, address, has_small_packets=False):
-        await interface.probe_port(peer_id, address)
-        for pair in ((interface.peer_id, peer_id), (peer_id, interface.peer_id)):
-            for link in interface.network.get_links(*pair):
-                transmitted = asyncio.Event()
-                link.transmit(HANDSHAKE_BYTES, transmitted.set)
-                try:
-                    await transmitted.wait()
-                finally:
-                    link.cancel_transfer(transmitted.set)
-        return await connect(interface, peer_id, address, has_small_packets)
-
-    monkeypatch.setattr(NetworkInterface, "connect", connect_with_traffic)
+def charge_handshakes():
+    with patch_handshake_costs():
+        yield
 
 
 @pytest.mark.usefixtures("charge_handshakes")

@@ -9,10 +9,11 @@ import pytest
 
 from hubfleet.ledger.roster import Precision, Settings
 from hubfleet.transport.channel import Envelope
-from simulator import FleetConfig, Simulation, Site, Violation, connection
+from simulator import FleetConfig, Simulation, Site, Violation
 from simulator.large_fleet import scale_flow_control
+from simulator.link_costs import HANDSHAKE_BYTES, patch_frame_costs
 from simulator.network import NetworkInterface
-from tests.simulation.test_reconnection import HANDSHAKE_BYTES, charge_handshakes  # noqa: F401
+from tests.simulation.test_reconnection import charge_handshakes  # noqa: F401
 from tests.simulation.test_slow_site import measure_max_lag
 
 MAX_UNSCALED_BYTES = 400_000
@@ -21,9 +22,9 @@ pytestmark = pytest.mark.usefixtures("charge_handshakes", "charge_frames")
 
 
 @pytest.fixture
-def charge_frames(monkeypatch):
-    monkeypatch.setattr(connection, "UNSHAPED_FRAME_BYTES", 0)
-    monkeypatch.setattr(connection, "FRAME_OVERHEAD_BYTES", 160)
+def charge_frames():
+    with patch_frame_costs():
+        yield
 
 
 def create_config(thin_site, fast_sizes, settings, model_bytes):

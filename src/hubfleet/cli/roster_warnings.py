@@ -3,16 +3,14 @@
 import ipaddress
 from collections.abc import Iterator
 
-from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS, DEFAULT_LINK_MBIT, Roster
+from hubfleet.ledger.roster import CATCH_UP_SECONDS, COMMIT_INTERVAL_SECONDS, DEFAULT_LINK_MBIT, Roster
 from hubfleet.model.layout import Layout
 from hubfleet.provisioning.link_bound import (
     compute_catch_up_bound,
-    compute_catch_up_delay,
     compute_link_bound,
     estimate_round_sizes,
     list_site_links,
 )
-from hubfleet.provisioning.validation import CATCH_UP_SECONDS
 from hubfleet.transport.address import parse_address
 
 MIN_LINK_MBIT = 0.128  # The smallest window of the flow control takes one second at this rate.
@@ -75,7 +73,7 @@ def _iterate_majority_warnings(roster: Roster, model_size: int) -> Iterator[str]
     for link in list_site_links(roster) if len(roster.by_site) > 1 else ():
         seconds = model_size / link.uplink_bytes_per_second
         is_quorum = len(roster.by_site[link.site]) >= roster.quorum_size
-        if is_quorum and seconds + compute_catch_up_delay(roster.settings) > CATCH_UP_SECONDS:
+        if is_quorum and seconds + roster.settings.catch_up_delay > CATCH_UP_SECONDS:
             yield (
                 f"site {link.site} has a majority of the peers and needs {seconds:.1f} s to upload the model, so "
                 f"after its outage the other sites may not catch up within {CATCH_UP_SECONDS:g} s (P4)"
@@ -86,7 +84,7 @@ def _iterate_slow_site_warnings(
     roster: Roster, model_size: int, batch_size: float, change_size: float
 ) -> Iterator[str]:
     """The slowest site comes first. One that lags downloads the model if that is smaller than the change."""
-    settings, delay = roster.settings, compute_catch_up_delay(roster.settings)
+    settings, delay = roster.settings, roster.settings.catch_up_delay
     durations = [
         (link.site, batch_size / link.uplink_bytes_per_second, model_size / link.downlink_bytes_per_second)
         for link in list_site_links(roster)

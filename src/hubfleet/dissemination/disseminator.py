@@ -439,10 +439,11 @@ class ModelDisseminator:
     def _request_chunks(self, download: Download) -> None:
         context, plan, buffer, now = self._context, self._current_plan.plan, download.buffer, get_time()
         target, policy = download.target, download.policy
-        avoided = self._get_excluded_sources().union(plan.hubs if plan and download.is_catch_up else ())
-        if policy.lacks_fast_source:
-            avoided = set()
         sources, missing = self._adverts.list_sources(target), buffer.all_chunks & ~buffer.chunks
+        hubs = set(plan.hubs if plan and download.is_catch_up else ())
+        if buffer.chunks and all(item in hubs or context.is_in_site(item) for item in sources):
+            hubs = set()  # The only supplier has become a hub, and no other peer keeps an old delta.
+        avoided = set() if policy.lacks_fast_source else self._get_excluded_sources() | hubs
         if target.is_site_only:
             sources = {peer_id: chunks for peer_id, chunks in sources.items() if context.is_in_site(peer_id)}
         elif target.round <= context.ledger.round:
@@ -450,14 +451,19 @@ class ModelDisseminator:
             excluded = avoided | download.failing_sources
             if (peer_id := policy.find_new_source(sources, missing, excluded, now, context.rng)) is not None:
                 self._links.add_link(peer_id)
+        is_cut_off = not self._links.has_quorum_contact()
         # The hubs exchange their shards directly. Any other peer asks them only if no neighbour has a chunk.
-        if target.parent and (context.peer_id in target.hubs or download.has_stalled(now)):
+        if target.parent and (
+            context.peer_id in target.hubs or (download.has_stalled(now) and not is_cut_off)
+        ):
             for hub, chunks in target.shards.items():
                 sources[hub] = sources.get(hub, 0) | chunks
                 avoided.discard(hub)
         if self._adverts.remote_sources or download.has_stalled(now):
             download.forwarded_sources = sources.keys() - self._links.get_peer_ids()
-        download.was_cut_off |= not self._links.has_quorum_contact()
+        download.was_cut_off |= is_cut_off
+        if is_cut_off and all(map(context.is_in_site, sources)):
+            policy.reset_delays()
         policy.has_only_path = self._links.may_have_only_path()
         local, remote = policy.split_sources(sources, missing, avoided, now)
         download.request_chunks(local, context.transfer_engine.lan_downlink)

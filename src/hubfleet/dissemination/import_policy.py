@@ -20,6 +20,7 @@ from hubfleet.overlay.gateways import select_gateways
 
 IMPORT_FAN_OUT = 3
 MAX_IMPORT_FAN_OUT = 12  # Where few sites are fast.
+STEP_CHUNK_COUNT = 4
 STARVATION_STEP_COUNT = 4
 CATCH_UP_DELAY_HEARTBEATS = 0.5  # After a start, the links inside the site may come up last.
 FAST_SOURCE_SECONDS = 15.0
@@ -144,7 +145,8 @@ class ImportPolicy:
         """Whether find_new_source has failed, so that the avoided peers may be the only fast sources (promise P4)."""
         heartbeat_interval = settings.catch_up_heartbeat_interval
         chunk_size = max(target.manifest.chunk_sizes, default=target.manifest.chunk_size)
-        self.step_seconds = heartbeat_interval + 4 * chunk_size / member.downlink_bytes_per_second
+        self._heartbeat_interval, self._step_bytes = heartbeat_interval, STEP_CHUNK_COUNT * chunk_size
+        self.step_seconds = heartbeat_interval + self._step_bytes / member.downlink_bytes_per_second
         awaits_site_links = is_catch_up and len(self._site_peers) > 1
         self._first_delay = CATCH_UP_DELAY_HEARTBEATS * heartbeat_interval * awaits_site_links
         self._downlink_rate = member.downlink_bytes_per_second
@@ -161,10 +163,20 @@ class ImportPolicy:
         self._is_stalled = False
         self._local_progress_time = self._progress_time = -math.inf
 
-    @property
-    def _import_delay(self) -> float:
-        rank = len(self.predecessors) - self.stopped_predecessor_count
-        return self.step_seconds * math.log2(1 + (min(rank, 1) if self.has_only_path else rank))
+    def _compute_step_seconds(self, source: int) -> float:
+        """Return step_seconds for an import from source. The other sites share a slow uplink."""
+        site_count = (
+            min(len(self._roster.by_site), IMPORT_FAN_OUT) if self._roster.has_slow_link(source) else 1
+        )
+        seconds = self._heartbeat_interval + site_count * self._step_bytes / self.get_rate(source)
+        return max(self.step_seconds, min(seconds, FAST_SOURCE_SECONDS))
+
+    def _compute_import_delay(self, sources: Collection[int] = ()) -> float:
+        """Return how long the predecessors may need for a chunk, if their sources are no faster than sources."""
+        if not (rank := len(self.predecessors) - self.stopped_predecessor_count):
+            return 0.0
+        step_count = math.log2(1 + (min(rank, 1) if self.has_only_path else rank))
+        return step_count * min(map(self._compute_step_seconds, sources), default=self.step_seconds)
 
     def is_site_idle(self, now: float) -> bool:
         """Return whether another site offers chunks, and this site has supplied none for _dial_delay."""
@@ -179,6 +191,10 @@ class ImportPolicy:
         self._offer_time = abandoned._offer_time
         self._local_progress_time = abandoned._local_progress_time
         self._progress_time = abandoned._progress_time
+
+    def reset_delays(self) -> None:
+        """Call during an outage. Otherwise every peer of the site would import at its end."""
+        self._offer_time = math.inf
 
     def postpone_delays(self, seconds: float, now: float) -> None:
         """Call after a pause of the whole site, which is no evidence against its importer or its sources."""
@@ -228,7 +244,7 @@ class ImportPolicy:
         is_supplied = fast_count > self.needs_spare_source or not self._site_peers.isdisjoint(suppliers)
         if self._supplied_time == math.inf or is_supplied:
             self._supplied_time = now
-        if now - self._supplied_time < self._dial_delay + self._import_delay:
+        if now - self._supplied_time < self._dial_delay + self._compute_import_delay():
             return None
         self._supplied_time, self.needs_spare_source = now, False
         drawn = (member.id for member in rng.choices(self._roster.members, k=SOURCE_DRAW_COUNT))
@@ -261,10 +277,12 @@ class ImportPolicy:
         elif len(local) == len(sources) and missing.bit_count() < self._chunk_count:
             # The time of an outage is no evidence against the importer or the fast sources.
             self._offer_time = math.inf
-        if now - max(self._offer_time, self._local_progress_time) < self._import_delay:
+        # Further importers would only divide the uplink of a slow source, until none of them gets a chunk in time.
+        import_delay = self._compute_import_delay(remote)
+        if now - max(self._offer_time, self._local_progress_time) < import_delay:
             self._is_stalled = False
             return local, {}
-        stall_timeout = self._import_delay + 1.5 * self.step_seconds
+        stall_timeout = import_delay + 1.5 * self.step_seconds
         self._is_stalled |= now - max(self._offer_time, self._progress_time) >= stall_timeout
         if self._is_stalled:
             return local, remote

@@ -42,11 +42,14 @@ class TargetSelector:
         self._cut_off_time = get_time()
         self._busy_time = math.inf
         """Since when this peer has had a target without a break."""
-        self._discarded_bytes = 0.0
+        self._discarded_bytes: dict[ModelKey, float] = {}
         """What the site had imported of the downloads that this peer has restarted since then."""
 
     def abandon_download(self, download: Download) -> None:
+        """The buffer of a superseded one is dropped. Its late chunks would look like an import that goes on."""
         self._abandon_chunks(download.target.key, download.buffer.chunks)
+        if download.target.key in self._discarded_bytes and not download.buffer.is_complete:
+            self._server.buffers.pop(download.target.key, None)
 
     def _abandon_chunks(self, key: ModelKey, chunks: int) -> None:
         known = self._abandoned_chunks | {key: chunks | self._abandoned_chunks.get(key, 0)}
@@ -66,13 +69,13 @@ class TargetSelector:
             self._check_progress(download)
             wait_seconds = get_time() - max(self._busy_time, self._cut_off_time)
             if wait_seconds < self._context.settings.round_period and self._is_superseded(download.target):
-                self._discarded_bytes += self._count_imported_bytes(download.target)
+                self._discarded_bytes[download.target.key] = self._count_imported_bytes(download.target)
                 self._abandon_chunks(download.target.key, self._server.get_site_chunks(download.target))
                 download = None
         target = self._find_target(download, candidate, records)
         self._busy_time = min(self._busy_time, get_time()) if target else math.inf
         if target is None or not self._links.has_quorum_contact():
-            self._discarded_bytes = 0.0
+            self._discarded_bytes = {}
         return target
 
     def _find_target(
@@ -148,7 +151,8 @@ class TargetSelector:
         imported_bytes = self._count_imported_bytes(target)
         missing_bytes = target.manifest.encoded_size - imported_bytes
         later_bytes = self._paths.count_later_bytes(target.round, record)
-        return self._discarded_bytes + imported_bytes + restart_bytes < missing_bytes + later_bytes
+        discarded_bytes = sum(count for key, count in self._discarded_bytes.items() if key != target.key)
+        return discarded_bytes + imported_bytes + restart_bytes < missing_bytes + later_bytes
 
     def _has_cheaper_path(self, target: Target, record: EncodedRecord) -> bool:
         """Return whether a neighbour offers deltas that are smaller than the rest of the whole model target."""

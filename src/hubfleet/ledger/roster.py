@@ -24,8 +24,9 @@ MIN_CPU_BOUND_SITE_COUNT = (
 DEFAULT_HEARTBEAT_SECONDS = 2.0
 MIN_HEARTBEAT_SECONDS = 0.1
 MAX_HEARTBEAT_SECONDS = 12.5
-"""At this interval, compute_catch_up_delay reaches CATCH_UP_SECONDS."""
+"""At this interval, Settings.catch_up_delay reaches CATCH_UP_SECONDS."""
 MAX_CATCH_UP_HEARTBEAT_SECONDS = 2.0
+CATCH_UP_SECONDS = 60.0  # Promise P4.
 COMMIT_INTERVAL_SECONDS = 600.0  # Promise P5.
 MAX_SETTLED_BYTES = 4 * 2**20
 """A catch-up sends the settled keys of the staleness window in one frame, with a record. Part of the store format."""
@@ -155,6 +156,11 @@ class Settings(msgspec.Struct, frozen=True):
     def request_timeout(self) -> float:
         """How long one request may go unanswered."""
         return 2.5 * self.heartbeat_interval
+
+    @property
+    def catch_up_delay(self) -> float:
+        """The seconds that timeouts can add to the download of a catch-up. See journal/catch-up.md."""
+        return 10.0 + 4 * self.heartbeat_interval
 
     @property
     def failure_timeout(self) -> float:
@@ -458,14 +464,22 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
         return min(self._required_hub_capacity / len(rates), rates[-1] / HUB_RATE_MARGIN)
 
     def has_slow_link(self, peer_id: int) -> bool:
-        """Return whether the stated rates of the site of peer_id are too low for a hub."""
+        """Return whether the site of peer_id states rates that are too low for a hub, or is a slow majority."""
         member = self.by_id.get(peer_id)
-        return member is not None and member.hub_bytes_per_second < self._min_hub_bytes_per_second
+        return member is not None and (
+            member.hub_bytes_per_second < self._min_hub_bytes_per_second
+            or member.site == self._slow_majority_site
+        )
 
     @cached_property
     def _slow_majority_site(self) -> str | None:
+        """In a fleet of few sites it may have a hub, and is still the bottleneck after its outage."""
         sites = (site for site, peer_ids in self.by_site.items() if len(peer_ids) >= self.quorum_size)
-        return next((site for site in sites if self.has_slow_link(self.by_site[site][0])), None)
+        min_rate = self._site_rates[0] / HUB_RATE_MARGIN
+        return next(
+            (site for site in sites if self.by_id[self.by_site[site][0]].hub_bytes_per_second < min_rate),
+            None,
+        )
 
     def find_exporting_site(self, coordinator: int) -> str | None:
         """Return the slow majority site whose export a round of coordinator waits for. See Flag.EXPORTING."""

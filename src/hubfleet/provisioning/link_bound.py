@@ -31,11 +31,6 @@ def compute_link_bound(roster: Roster, batch_size: float, change_size: float) ->
     return batch_size * collect_seconds + change_size * dissemination_seconds
 
 
-def compute_catch_up_delay(settings: Settings) -> float:
-    """Return the seconds that timeouts can add to the download of a catch-up. See journal/catch-up.md."""
-    return 10.0 + 4 * settings.heartbeat_interval
-
-
 def compute_catch_up_bound(settings: Settings, download_seconds: float, change_seconds: float) -> float:
     """Return the longest time for which a returning site lacks a round, if further rounds commit meanwhile.
 

@@ -10,6 +10,7 @@ from typing import Any
 import msgspec
 
 from hubfleet.errors import ConfigurationError
+from hubfleet.ledger.roster import CATCH_UP_SECONDS as CATCH_UP_SECONDS
 from hubfleet.ledger.roster import (
     COMMIT_INTERVAL_SECONDS,
     MAX_HEARTBEAT_SECONDS,
@@ -21,8 +22,6 @@ from hubfleet.ledger.roster import (
 )
 from hubfleet.transport.address import ALL_INTERFACES, parse_address
 
-CATCH_UP_SECONDS = 60.0
-"""Promise P4."""
 MAX_KEPT_ROUND_COUNT = 10**9
 MAX_SERVER_LEARNING_RATE = 100
 MAX_ROUND_SECONDS = 540.0

@@ -1,0 +1,31 @@
+"""Fleets for which `init` gives no warning keep promises P4 and P5, through an outage and the operator's commands."""
+
+import random
+
+import pytest
+
+from simulator.deadlines.fleets import draw_config, get_model_bytes
+from simulator.deadlines.runner import run_deadline_seed
+
+FIRST_SEED = 2_000_000_000
+REGRESSION_OFFSETS = (120, 178)
+"""Each has failed once. See journal/sweep-of-deadlines.md."""
+
+
+@pytest.mark.parametrize("seed", [FIRST_SEED + offset for offset in (2, 5, 6, 8, *REGRESSION_OFFSETS)])
+def test_fleet_without_a_warning_meets_its_deadlines(seed):
+    result = run_deadline_seed(seed)
+
+    assert result.violation is None, result
+
+
+def test_fleets_reach_the_thresholds_of_the_warnings_in_both_precisions():
+    configs = [draw_config(random.Random(seed)) for seed in range(300)]
+
+    for is_compact, threshold_seconds in ((False, 28), (True, 40)):
+        download_seconds = [
+            get_model_bytes(config) / 125_000 / config.sites[0].downlink_mbit
+            for config in configs
+            if config.settings.is_compact == is_compact
+        ]
+        assert threshold_seconds - 2 < max(download_seconds) < threshold_seconds + 0.1
