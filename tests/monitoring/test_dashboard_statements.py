@@ -7,6 +7,7 @@ from unittest import mock
 
 import msgspec
 import pytest
+from selenium.common import WebDriverException
 from selenium.webdriver.support.wait import WebDriverWait
 
 from benchmarks.browser import open_browser
@@ -16,6 +17,7 @@ from tests.launcher import support
 from tests.monitoring.test_dashboard import list_texts, list_titles
 from tests.monitoring.test_diagnosis import SETTLE_SECONDS, run_fleet
 from tests.programs import find_program
+from tests.simulation import test_membership
 from tests.simulation.test_controls import commit_change
 from tests.simulation.test_model_replacement import choose_model, set_model
 
@@ -156,3 +158,53 @@ def test_learning_curve_shows_a_metric_with_any_name_and_finite_values(name, val
         assert len(list_texts(browser, "#curve title")) == len(rounds) >= 2
         assert not re.search("NaN|Infinity", "".join(list_texts(browser, "#curve, #statistics")))
         assert browser.get_log("browser") == []
+
+
+def test_dashboard_of_a_cut_off_peer_calls_no_running_box_down():
+    with run_fleet(3, 2, 2) as fleet:
+        site_hosts = fleet.list_site_hosts("s2")
+        fleet.simulation.partition(site_hosts, fleet.simulation.list_other_hosts(site_hosts))
+        fleet.simulation.run_for(2 * SETTLE_SECONDS)
+        overview = fleet.fetch_overview(site_hosts[0])
+
+    with open_dashboard(overview) as browser:
+        outages = list(filter(None, list_texts(browser, "#statistics td:last-child")))
+        assert len(outages) == 2 and all(" last heard " in text and "down" not in text for text in outages)
+
+
+def test_dashboard_of_a_removed_peer_shows_the_fleet_as_unknown():
+    with run_fleet(3, 2, 2) as fleet:
+        test_membership.commit_change(fleet.simulation, fleet.hosts[0], removed=[removed := fleet.hosts[-1]])
+        fleet.simulation.run_for(SETTLE_SECONDS)
+        overview = fleet.fetch_overview(removed)
+
+    with open_dashboard(overview) as browser:
+        assert list_texts(browser, "#sites .unknown strong") == ["s0", "s1", "s2"]
+        figures = read_figures(browser)
+        assert figures["Sites reachable"] == "– of 3" and "Committed round" not in figures  # noqa: RUF001
+        assert list_texts(browser, "#hubs li") == ["Unknown to this peer."]
+        assert not re.search("down since|No reachable peer", list_texts(browser, "body")[0])
+
+
+def test_sites_of_a_paused_fleet_are_neither_lagging_nor_on_time():
+    with run_fleet(2, 2, 1) as fleet:
+        fleet.simulation.wait_for_round(commit_change(fleet.simulation, is_paused=True) + 2, fleet.hosts)
+        overview = fleet.fetch_overview(fleet.hosts[0])
+
+    with open_dashboard(overview) as browser:
+        assert list_texts(browser, "#sites .healthy span:last-child") == ["paused"] * 3
+
+
+def test_open_dashboard_loads_its_scripts_again_after_an_upgrade():
+    with run_fleet(2, 2, 1) as fleet:
+        overview = fleet.fetch_overview(fleet.hosts[0])
+    health = msgspec.structs.replace(overview.health, release="9.0.0", peer="upgraded")
+
+    with open_dashboard(overview) as browser:
+        browser.execute_script("window.isOldPage = true")
+        GeneratedMonitor.fetch_overview.return_value = msgspec.structs.replace(overview, health=health)
+        WebDriverWait(browser, support.TIMEOUT_SECONDS, ignored_exceptions=[WebDriverException]).until(
+            lambda _: "upgraded" in "".join(list_texts(browser, "#viewpoint"))
+        )
+
+        assert browser.execute_script("return window.isOldPage") is None

@@ -74,7 +74,10 @@ function scheduleExpiry(requestTime) {
 async function refreshPage() {
   const requestTime = performance.now();
   try {
-    overview = await fetchOverview();
+    const body = await fetchOverview();
+    // These scripts are of the release that first answered, and another one may give its fields another meaning.
+    if (overview && body.health.release !== overview.health.release) return location.reload();
+    overview = body;
     clearTimeout(expiryTimer);
     setConnectionError(null);
     const start = performance.now();

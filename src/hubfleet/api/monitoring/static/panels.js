@@ -48,13 +48,14 @@ export function renderFigures(overview) {
 }
 
 /** The lag is that of the site's updates, and says nothing about the model that the site serves. */
-function describeLag({ lag, heard_peer_count: heardCount }) {
-  if (lag === null) return "no recent update";
+function describeLag({ lag, heard_peer_count: heardCount }, overview) {
+  if (overview.health.is_paused) return "paused";
+  if (lag === null) return overview.committed_round ? "no recent update" : "no round yet";
   if (lag) return `updates ${formatCount(lag, "round")} behind`;
   return heardCount ? "updates on time" : "contributed to the last known round";
 }
 
-function describePin(site, pinnedRounds) {
+function describePin(site, { pinned_rounds: pinnedRounds }) {
   const round = getOwnValue(pinnedRounds, site.name);
   return round === null ? [] : [`pinned to round ${formatInteger(round)}`];
 }
@@ -64,8 +65,8 @@ function describePeers(site) {
   return `${heardCount} of ${formatCount(site.peer_count, "peer")}`;
 }
 
-function describeState(site, pinnedRounds) {
-  return [site.state, describePeers(site), describeLag(site), ...describePin(site, pinnedRounds), ...site.problems,
+function describeState(site, overview) {
+  return [site.state, describePeers(site), describeLag(site, overview), ...describePin(site, overview), ...site.problems,
     ...describeOutages(site)].join(" · ");
 }
 
@@ -78,7 +79,7 @@ function getSiteSymbol({ state, lag }) {
 export function renderSites(overview) {
   const sites = filterSites(overview.sites);
   const isDense = sites.length > MAX_LABELLED_SITE_COUNT;
-  const describeSite = (site) => `${site.name}: ${describeState(site, overview.pinned_rounds)}`;
+  const describeSite = (site) => `${site.name}: ${describeState(site, overview)}`;
   const counts = SITE_STATES.map((state) => [state, overview.sites.filter((site) => site.state === state).length]);
   renderChildren("site-legend", counts, () => counts
     .filter(([state, count]) => count || state !== "unknown")
@@ -87,11 +88,11 @@ export function renderSites(overview) {
 
   function createCell(site) {
     const description = describeSite(site);
-    const pinTexts = describePin(site, overview.pinned_rounds);
+    const pinTexts = describePin(site, overview);
     const content = isDense ? [getSiteSymbol(site)] : [
       createElement("strong", {}, site.name),
       createElement("span", {}, describePeers(site)),
-      createElement("span", {}, site.heard_peer_count ? site.problems[0] ?? describeLag(site) : site.state),
+      createElement("span", {}, site.heard_peer_count ? site.problems[0] ?? describeLag(site, overview) : site.state),
       ...pinTexts.map((text) => createElement("span", {}, text)),
     ];
     const className = site.state + (pinTexts.length ? " pinned" : "") + (site.name === selectedSiteName ? " selected" : "");
@@ -105,7 +106,7 @@ export function renderSites(overview) {
   const selected = overview.sites.find((site) => site.name === selectedSiteName);
   const hint = "Select a site for details." + (isDense ? " A number is the lag of its updates in rounds, and an underline is a pin." : "");
   renderChildren("site-detail", [hint, selected && describeSite(selected)], () =>
-    (selected ? [createElement("bdi", {}, selected.name), `: ${describeState(selected, overview.pinned_rounds)}`] : [hint]));
+    (selected ? [createElement("bdi", {}, selected.name), `: ${describeState(selected, overview)}`] : [hint]));
 }
 
 export function selectSite(cell) {

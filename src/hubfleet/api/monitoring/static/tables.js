@@ -24,11 +24,11 @@ export function filterSites(sites) {
   return sites.filter((site) => [site.name, ...site.peers].some((name) => name.toLowerCase().includes(filter)));
 }
 
-/** Return one text for each time since which peers of site are down, the earliest first. */
+/** Return one text for each time of the unreachable peers of site, the earliest of each kind first. */
 export function describeOutages(site) {
-  const groups = Map.groupBy(Object.keys(site.down_since), (name) => site.down_since[name]);
-  return [...groups].sort(([first], [second]) => first - second)
-    .map(([time, names]) => `${formatList(names)} down since ${formatTime(time)}`);
+  return [[site.down_since, "down since"], [site.last_heard, "last heard"]].flatMap(([times, label]) =>
+    [...Map.groupBy(Object.keys(times), (name) => times[name])].sort(([first], [second]) => first - second)
+      .map(([time, names]) => `${formatList(names)} ${label} ${formatTime(time)}`));
 }
 
 /** Each column has the peer's comparison of the sites. In those with Math.abs, a low value sorts first too. */
@@ -68,7 +68,9 @@ function createColumn(title, { median, unusual_sites: unusualSites }, getValue, 
 
 export function renderStatistics({ sites: allSites, site_comparison: comparison }, metric) {
   const sites = filterSites(allSites);
-  getElement("statistics-note").textContent = `Over ${formatCount(allSites[0].round_count, "round")}. ` +
+  const [{ round_count: roundCount, metric_round_count: metricRoundCount }] = allSites;
+  const metricNote = metricRoundCount < roundCount ? `, and the metric over the last ${formatInteger(metricRoundCount)}` : "";
+  getElement("statistics-note").textContent = `Over ${formatCount(roundCount, "round")}${metricNote}. ` +
     "Values that stand out are marked. Select a column to sort by it.";
   renderChildren("statistics", [sites, comparison, metric, sortIndex], () => {
     const columns = listColumns(comparison, metric);
@@ -78,7 +80,7 @@ export function renderStatistics({ sites: allSites, site_comparison: comparison 
     const getKey = columns[sortIndex]?.getDistance ?? countMarks;
     const headers = columns.map(({ title }, index) => createElement("th", index === sortIndex ? { "aria-sort": "other" } : {},
       createElement("button", { value: index }, createName(title))));
-    return [createTable(["Site", ...headers, "Down"], [
+    return [createTable(["Site", ...headers, "Unreachable"], [
       [createElement("em", {}, "(median)"), ...columns.map((column) => column.median), ""],
       ...sites.toSorted((first, second) => getKey(second) - getKey(first)).map((site) =>
         [createName(site.name), ...columns.map((column) => column.createCell(site)), describeOutages(site).join("; ")]),
