@@ -90,6 +90,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [An intact update was not included if its file could not be rewritten](failed-rewrite-of-an-update.md)
 - [An oversized update expired behind the upload of its mixed batch](mixed-batch-in-its-last-round.md)
 - [An update expired behind a neighbour with a failed disk](owner-behind-a-failed-disk.md)
+- [An update id with a future base round was reported as lost](future-update-id-was-reported-as-lost.md)
 - [An update of store version 2 expired on a read-only disk](old-update-on-a-read-only-disk.md)
 - [An update on a failed disk counted as a copy](update-on-a-failed-disk.md)
 - [An update that got 503 could supersede an acknowledged one](update-after-a-failed-directory-fsync.md)

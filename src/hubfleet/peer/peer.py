@@ -599,6 +599,11 @@ class Peer:
             await self._wait_for_voted_round()
         view = await self.components.updates.get_state(update_id)
         recoveries = self._context.ledger.recoveries.values()
+        # Only a recovery can have abandoned the base round of an acknowledged update.
+        if key and view.is_lost and not recoveries:
+            subject = f"base round {key[1]}"
+            if not await self._query_ledger(lambda ledger: key[1] <= ledger.round, subject):
+                raise NotFoundError(f"no update can have this id, since {subject} is not committed")
         if view.round is not None and any(entry.round - view.round in (0, 1) for entry in recoveries):
             await self._recovery_copies.check_saved(await self.components.history.fetch_record(view.round))
         return view
