@@ -68,7 +68,7 @@ class PeerComponents:
             state.changed,
             lambda: state.fence is not None,
         )
-        replica_client = ReplicaClient(context, current_plan, routes, transfers, detector)
+        replica_client = ReplicaClient(context, current_plan, routes, transfers, detector, state.save)
         self.replicator = UpdateReplicator(
             context, current_plan, routes, vector_store, transfers, replica_client
         )

@@ -18,8 +18,10 @@ from hubfleet.ledger.record import RoundNumber, UpdateKey
 from hubfleet.ledger.roster import PeerId
 from hubfleet.overlay.failure_detector import FailureDetector
 from hubfleet.overlay.plan import CurrentPlan
-from hubfleet.runtime.tasks import get_time, run_until_first
+from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.tasks import Signal, get_time, run_until_first
 from hubfleet.transport.channel import Message
+from hubfleet.transport.messenger import Reply
 from hubfleet.transport.pacer import Pacer
 from hubfleet.transport.progress import Progress
 
@@ -27,6 +29,7 @@ logger = logging.getLogger(__name__)
 
 OFFER_INTERVAL_HEARTBEATS = 1.5
 """The longest usual time between two offers of keep_vector, which waits one heartbeat after each response."""
+DISK_PROBE_HEARTBEATS = 0.5
 
 
 class GetReplicaState(Message, frozen=True):
@@ -48,6 +51,10 @@ class ReplicaState(Message, frozen=True):
     """With lists_later_rounds: the owner's higher base rounds that it holds, or knows to be settled."""
 
 
+class ProbeDisk(Message, frozen=True):
+    """Answered once the receiver has completed a durable write. A peer with a hung disk answers every other probe."""
+
+
 class ReplicaClient:
     def __init__(
         self,
@@ -56,12 +63,15 @@ class ReplicaClient:
         routes: Routes,
         transfers: Transfers,
         detector: FailureDetector,
+        save_state: Callable[[], Awaitable[None]],
     ) -> None:
         self._context = context
         self._current_plan = current_plan
         self._routes = routes
         self._transfers = transfers
         self._detector = detector
+        self._save_state = save_state
+        context.messenger.serve(ProbeDisk, self._serve_disk_probe)
 
     async def keep_vector(
         self,
@@ -215,6 +225,8 @@ class ReplicaClient:
             # The rate of a stream says nothing about replica while its window includes a wait for inputs.
             while get_time() < vector.final_time + context.settings.progress_window or not needs_backup():
                 await asyncio.sleep(context.heartbeat_interval / 4)
+            backup_id = await self._choose_backup(others)
+            others.sort(key=lambda item: item != backup_id)
             # The requests to replica fill the window of link.
             backup = self._create_progress()
             backup_link = Pacer(model_size=transfers.get_size(vector))
@@ -238,6 +250,30 @@ class ReplicaClient:
         if result is None or result[0] != replica:
             self._routes.suspect(replica, SlowPortError(), start_time)
         return result or await self.copy_vector(vector, kind, others)
+
+    async def _choose_backup(self, peer_ids: list[int]) -> int:
+        """Return the first of peer_ids whose disk writes, or else the first. The others are asked if that is late."""
+        context, writable_ids, answered = self._context, set[int](), Signal()
+        delay = DISK_PROBE_HEARTBEATS * context.heartbeat_interval
+
+        async def probe_disk(peer_id: int) -> None:
+            with suppress(OSError):
+                await context.messenger.call(peer_id, ProbeDisk(), bool)
+                writable_ids.add(peer_id)
+                answered.notify()
+
+        if len(peer_ids) > 1:
+            await asyncio.wait([context.tasks.spawn(probe_disk(peer_ids[0]))], timeout=delay)
+            if not writable_ids:
+                probes = [context.tasks.spawn(probe_disk(item)) for item in peer_ids[1:]]
+                await asyncio.wait(probes, timeout=delay)
+                await answered.wait_until(lambda: writable_ids, context.settings.request_timeout)
+        return min(peer_ids, key=lambda item: item not in writable_ids)
+
+    async def _serve_disk_probe(self, sender: int, request: ProbeDisk, payload: Buffer) -> Reply:
+        async with asyncio.timeout(self._context.settings.request_timeout):
+            await self._save_state()
+        return True, b""
 
     async def probe_peer(self, entry: Entry, peer_id: int, may_forward: bool = False) -> bool:
         """Return whether peer_id answers a query about the update in entry, and suspect it if not."""

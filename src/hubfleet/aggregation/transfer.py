@@ -140,7 +140,7 @@ class Transfers:
         """The payload that other sites have confirmed."""
         self.upload_timer = BusyTimer()
         """Runs while chunks of a shard are read or in flight."""
-        self._timely_time = self._slow_end_round = -math.inf
+        self._confirmed_time = self._timely_time = self._slow_end_round = -math.inf
         self._context = context
         self._vector_store = vector_store
         self._shard_admission = shard_admission
@@ -191,6 +191,7 @@ class Transfers:
         """Enclose a transfer to another site. The uplink is slow from its deadline on, unless another has met its own.
 
         The verdict lasts for SLOW_ROUND_COUNT rounds after the transfer, or until a transfer meets its deadline.
+        An uplink on which nothing moves is not slow: the transfer waits for its receiver's disk, or for an outage.
         """
         context, start_time = self._context, get_time()
         timeout = max(context.settings.collect_timeout, SLOW_UPLINK_FACTOR * self.get_stated_seconds())
@@ -198,7 +199,12 @@ class Transfers:
 
         def mark_slow() -> None:
             nonlocal timer
-            if get_time() < vector.final_time + timeout:  # The stream has waited for its inputs.
+            since = get_time() - context.settings.request_timeout
+            is_moving = self._confirmed_time > since or not all(
+                map(context.is_in_site, context.messenger.list_receiving_peers(since))
+            )
+            # A stream may have waited for its inputs.
+            if get_time() < vector.final_time + timeout or not is_moving:
                 timer = asyncio.get_running_loop().call_later(context.heartbeat_interval, mark_slow)
             elif self._timely_time < start_time:
                 self._slow_end_round = math.inf
@@ -341,7 +347,9 @@ class Transfers:
                     window.window_bytes = reply.window_bytes
                 is_stored |= reply.is_stored
                 session.confirm_patch(request.patch)
-                self.sent_byte_count += 0 if context.is_in_site(target) else len(payload)
+                if not context.is_in_site(target):
+                    self.sent_byte_count += len(payload)
+                    self._confirmed_time = get_time()
                 if kind == VectorKind.UPDATE:
                     self.copy_progress_times[entry := vector.terms[0][1]] = get_time()
                     if not context.is_in_site(target):
