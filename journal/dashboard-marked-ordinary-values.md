@@ -6,5 +6,5 @@
   The deviation alone fails when most sites are equal, since it is then 0. The distance alone marks half of a fleet with uneven data. Every such site is marked, not only the worst.
 - **An infinite loss.** Keeping infinities in the statistics would pass a test that submits 1e39, but not help: a trainer's NaN or infinity is removed before the update is sent.
   So the statement is `missing_metrics`, the round's metrics for which the site's latest update had no finite value. That is marked if at least as many sites have one.
-- **Limits.** Of two sites, both are marked. One box's NaN is invisible if its neighbours report a value. The records keep only 8 names for each of 300 sites.
+- **Limits.** Of two sites, both are marked. One box's NaN is invisible if its neighbours report a value. A site that has missed many rounds of a steep curve can stand out, since its mean covers other rounds. The records keep only 8 names for each of 300 sites.
 - **Tests.** tests/monitoring/test_site_comparison.py, `test_dashboard_marks_a_loss_only_if_it_stands_out` and `test_dashboard_marks_an_infinite_loss`.

@@ -198,7 +198,7 @@ def test_update_that_curl_submits_is_included(tmp_path, monkeypatch):
         )
 
         update_id = json.loads(output)["update_id"]
-        wait_until(lambda: client.get_update_status(update_id).state == "committed")
+        wait_for_condition(lambda: client.get_update_status(update_id).state == "committed", "it commits")
         model = client.wait_for_model(client.get_update_status(update_id).round, TIMEOUT_SECONDS)
         assert model.weights["bias"].tolist() == [1, -2]
 
@@ -215,23 +215,25 @@ def test_prometheus_accepts_the_configuration(tmp_path):
 
 def test_round_that_only_a_backup_has_is_restored(fleet):
     client, backup_directory = fleet.clients["south-1"], fleet.directory / "old-disk" / "data" / "archive"
-    model = client.get_model_file(1)
+    round_number = wait_for_training(fleet)
+    client.wait_for_round(round_number + 3, TIMEOUT_SECONDS)
+    model, prefix = client.get_model_file(round_number), f"{round_number:010}"
     archive_directory = fleet.get_peer_directory("north-2") / "data" / "archive"
-    wait_until(lambda: len(list(archive_directory.glob("0000000001[.-]*"))) == 2)
+    wait_until(lambda: len(list(archive_directory.glob(f"{prefix}[.-]*"))) == 2)
     for name in fleet.names:
         fleet.stop(name)
     shutil.copytree(archive_directory, backup_directory)
-    for path in fleet.directory.glob("fleet/peers/*/data/*/0000000001[.-]*"):
+    for path in fleet.directory.glob(f"fleet/peers/*/data/*/{prefix}[.-]*"):
         path.unlink()
     fleet.start(*(others := [name for name in fleet.names if name != "north-2"]))
     fleet.wait_until_voting(*others)
-    restore = read_example("docs/runbooks.md", "restore-round").replace("52000", "3")
+    restore = read_example("docs/runbooks.md", "restore-round").replace("52000", str(round_number + 1))
     fleet.run_script(f"! {restore}")
 
-    script = read_example("docs/runbooks.md", "old-disk").replace("57*", "01*")
+    script = read_example("docs/runbooks.md", "old-disk").replace("0000000057", prefix)
     fleet.run_script(script.replace("NAME", "fleet/peers/north-2"))
     fleet.start("north-2")
 
-    wait_for_condition(lambda: len(client.get_holders(1)) >= 3, "round 1 has 3 holders")
+    wait_for_condition(lambda: len(client.get_holders(round_number)) >= 3, "the round has 3 holders")
     fleet.run_script(restore)
-    assert client.get_model_file(1) == model
+    assert client.get_model_file(round_number) == model

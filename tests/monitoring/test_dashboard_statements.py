@@ -136,6 +136,7 @@ def test_dashboard_of_a_cut_off_peer_presents_neither_its_round_nor_its_hubs_as_
 
     with open_dashboard(overview) as browser:
         assert read_figures(browser)["Last known round"] == str(overview.committed_round)
+        assert not any("on time" in text for text in list_titles(browser, "#sites button"))
         assert list_texts(browser, "#hubs li") == ["Unknown to this peer."]
 
 

@@ -36,7 +36,7 @@ export function renderFigures(overview) {
     ["Pinned sites", Object.keys(overview.pinned_rounds).length, sites.length,
       pinnedRounds.length ? `to ${formatList(pinnedRounds.map((round) => `round ${formatInteger(round)}`))}` : ""],
     [isUnknown ? "Deferred on this peer" : "Deferred updates", overview.deferred_update_count, null,
-      `${formatInteger(overview.rejected_update_count)} rejected in recent rounds`],
+      `${formatInteger(overview.rejected_update_count)} recently rejected`],
   ];
   renderChildren("figures", figures, () => figures.map(([label, value, total, note, isAlarm]) =>
     createElement("div", {},
@@ -52,7 +52,7 @@ function describeLag({ lag, heard_peer_count: heardCount }, overview) {
   if (overview.health.is_paused) return "paused";
   if (lag === null) return overview.committed_round ? "no recent update" : "no round yet";
   if (lag) return `updates ${formatCount(lag, "round")} behind`;
-  return heardCount ? "updates on time" : "contributed to the last known round";
+  return heardCount && overview.health.state === "active" ? "updates on time" : "in the last known round";
 }
 
 function describePin(site, { pinned_rounds: pinnedRounds }) {
