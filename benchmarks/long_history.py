@@ -29,6 +29,7 @@ from hubfleet.archive.placement import ReplicaPlacement
 from hubfleet.consensus.paxos import Acceptor
 from hubfleet.consensus.state import ANCESTRY_PATH, CHANGES_PATH, STATE_PATH, State
 from hubfleet.ledger.change import sign_change
+from hubfleet.ledger.head import encode_head
 from hubfleet.ledger.ledger import Ledger, StoredCommit
 from hubfleet.ledger.record import Batch, Commit, Update
 from hubfleet.ledger.roster import ALL_SITES
@@ -100,7 +101,9 @@ def write_state(data_path: Path, ledger: Ledger) -> None:
 def write_history(fleet: OperatedFleet, first: Ledger, model: bytes, arguments: argparse.Namespace) -> None:
     data_paths = [fleet.get_peer_directory(name) / "data" for name in fleet.names]
     last_rounds = [arguments.rounds] * (len(data_paths) - 1) + [arguments.rounds - ABSENT_ROUND_COUNT]
-    placement, model_path = ReplicaPlacement(first.roster), fleet.directory / "model"
+    ledger = first
+    placement = ReplicaPlacement(first.roster, lambda number: ledger.get_sharing_round(number))
+    model_path = fleet.directory / "model"
     for ledger in iterate_ledgers(first, AdminDirectory(fleet.admin_directory), arguments):
         number, record_path = ledger.round, fleet.directory / "record"
         record_path.write_bytes(encode_with_checksum(StoredCommit.from_commit(ledger.commit)))
@@ -173,6 +176,8 @@ def iterate_results(fleet: OperatedFleet, arguments: argparse.Namespace) -> Iter
     yield "return", measure_start(fleet, fleet.names[-1:], arguments.rounds)
     yield "first_rounds", measure_rounds(fleet, arguments.seconds)
     yield "later_rounds", measure_rounds(fleet, arguments.seconds)
+    ledger = AdminClient.from_peer_directory(fleet.get_peer_directory(fleet.names[0])).get_whole_ledger()
+    yield "ledger_of_a_command", {"kb": len(encode_head(ledger, ledger.round)) / 1e3}
     for command in COMMANDS:
         yield command, measure_command(fleet, command)
     address, api_address = fleet.allocate_addresses()

@@ -64,6 +64,10 @@ class AdminClient(ProbingClient):
         """Return the fleet's genesis, with the peer's current ledger as its checkpoint."""
         return self._exchange_msgpack("/v1/ledger", None, Genesis)
 
+    def get_first_genesis(self) -> Genesis:
+        """Return the fleet's genesis without a checkpoint."""
+        return self._exchange_msgpack("/v1/genesis", None, Genesis)
+
     def get_ledger(self, first_hashed_round: int | None = None) -> LedgerHead:
         """The result has the record hashes from first_hashed_round on, and always that of the latest round."""
         query = "" if first_hashed_round is None else f"?first_hashed_round={first_hashed_round}"

@@ -26,7 +26,6 @@ from hubfleet.cli.roster_operation import RemovalCommand, RosterCommand
 from hubfleet.cli.roster_warnings import iterate_nat_warnings
 from hubfleet.cli.tie_check import check_ties_before_compact
 from hubfleet.errors import ConfigurationError
-from hubfleet.ledger.ledger import Ledger
 from hubfleet.provisioning.inventory import read_inventory
 from hubfleet.provisioning.validation import SITE_COLUMNS, InventoryRow
 from hubfleet.runtime.text import format_list
@@ -122,7 +121,7 @@ def list_members(
     print(
         "Settings:", ", ".join(f"{name} {'default' if value is None else value}" for name, value in settings)
     )
-    ledger = Ledger.from_genesis(genesis := client.get_genesis())
+    ledger, genesis = client.get_ledger(), client.get_first_genesis()
     for pinned_site, round_number in sorted(ledger.roster.pins.items()):
         print(escape_text(f"Round {round_number} is pinned for {pinned_site or 'all sites'}."))
     print_round_forecast(ledger.roster, ledger.find_model_format(genesis).create_layout())

@@ -20,7 +20,7 @@ from hubfleet.ledger.change import CommittedChange, SignedChange, apply_legacy_c
 from hubfleet.ledger.epoch import FIRST_EPOCH, Epoch
 from hubfleet.ledger.fork import Branches
 from hubfleet.ledger.genesis import UNUSED_MARKER
-from hubfleet.ledger.ledger import Ledger, Snapshot
+from hubfleet.ledger.ledger import Ledger, Snapshot, StoredCommit
 from hubfleet.ledger.record import Commit
 from hubfleet.runtime.buffers import DIGEST_SIZE
 from hubfleet.runtime.tasks import Signal
@@ -186,6 +186,8 @@ class DurableState:
         self._identity: str | None = None
         self._saved_roster_version = context.roster.version
         self._saved_block_count = 0
+        self._read_ledgers: dict[StoredCommit, _StoredLedger] = {}
+        """The result of read_ledger, so that load does not replay the log again."""
         self._change_log = SegmentedLog(context.disk, CHANGES_PATH, SEGMENT_CHANGE_COUNT)
         self._hash_log = SegmentedLog(context.disk, ANCESTRY_PATH, SEGMENT_HASH_COUNT * DIGEST_SIZE)
         self._requested = Signal()
@@ -227,7 +229,9 @@ class DurableState:
             if state.first_abandoned_round is not None:
                 state = self._discard_ledger(state)
             with self.refuse_failed_migration():
-                stored = await self._load_ledger(state.snapshot)
+                stored = self._read_ledgers.pop(state.snapshot.commit, None) or await self._load_ledger(
+                    state.snapshot
+                )
         except StoreFormatError:
             raise
         except FileNotFoundError:
@@ -268,7 +272,8 @@ class DurableState:
         with suppress(OSError, ValueError, StoreFormatError):
             state, *_ = await disk.run(lambda: _read_state(disk))
             if state.fleet_id == self._fleet_id and state.first_abandoned_round is None:
-                return (await self._load_ledger(state.snapshot)).ledger
+                self._read_ledgers[state.snapshot.commit] = stored = await self._load_ledger(state.snapshot)
+                return stored.ledger
         return self._context.ledger
 
     def _load_epochs(self, state: State) -> None:

@@ -3,6 +3,7 @@
 A peer that skips rounds receives their record hashes, which prove that its own record is an ancestor (rule S11).
 """
 
+import asyncio
 import logging
 from collections.abc import Awaitable, Callable
 from itertools import chain
@@ -25,6 +26,7 @@ logger = logging.getLogger(__name__)
 
 MAX_PAGE_BYTES = MAX_CHANGE_BYTES
 MAX_PAGE_HASH_COUNT = 2**14  # 256 KiB, about the size of a snapshot at 4,000 peers.
+SIGNATURES_PER_ITERATION = 256  # Of the event loop. A page can have over 10,000 changes.
 MAX_STEPPED_ROUND_COUNT = 2  # A peer that is further behind skips to the latest round.
 
 
@@ -155,6 +157,8 @@ class LedgerTransfer:
                     raise ValueError(f"peer {source.peer_id} sent roster changes out of order")
                 changes.append(entry)
                 received.add(entry.signed.data)
+                if len(changes) % SIGNATURES_PER_ITERATION == 0:
+                    await asyncio.sleep(0)
             hashes += update.hashes
             if update.snapshot:
                 later = ledger.skip_to(update.snapshot, changes, bytes(hashes))

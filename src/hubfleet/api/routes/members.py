@@ -53,6 +53,7 @@ class MemberRoutes:
         return [
             web.get("/v1/members", self.get_members),
             web.get("/v1/releases", self.get_releases, allow_head=False),
+            web.get("/v1/genesis", self.get_genesis),
             web.get("/v1/ledger", self.get_ledger),
             web.get("/v1/ledger/head", self.get_ledger_head),
             web.post("/v1/changes", self.submit_change),
@@ -95,6 +96,9 @@ class MemberRoutes:
         return create_json_response(
             {item.name: reports[item.id] for item in roster.members if item.id in reports}
         )
+
+    async def get_genesis(self, request: web.Request) -> web.Response:
+        return create_msgpack_response(msgspec.structs.replace(self._peer.genesis, checkpoint=None))
 
     async def get_ledger(self, request: web.Request) -> web.Response:
         return create_msgpack_response(await self._peer.get_genesis())
