@@ -4,7 +4,7 @@
 - **Cause.** A record that may have been chosen must commit before any other. A peer with room for 2 to 4 models fetched a whole model only for a record with a change, and so could not vote for an ordinary one.
 - **Fix.** Such a peer fetches the whole model of any proposal, and never its delta, which needs the parent beside it.
 - **Rejected.** Letting the rollback displace the proposal: the lost peers may have completed its quorum.
-- **Still open.** With room for under 2 models a peer cannot store the proposal. Restart it with more memory, or start a lost box.
+- **Under 2 models** of room needed [another fix](short-voter-stopped-the-fleet.md).
 - **Elsewhere.** The other checks of the memory guard reads and uploads, on which no vote depends.
 - **Cost.** Such a peer requests chunks between each proposal and its commit.
-- **Test.** `test_rollback_commits_after_the_loss_of_a_peer_during_a_vote`, whose cases with one buffer are expected failures.
+- **Test.** `test_rollback_commits_after_the_loss_of_a_peer_during_a_vote`.

@@ -96,6 +96,7 @@ def share_immutable_values() -> Iterator[None]:
         if roster.digest not in placements:
             set_roster(placement, roster)
             placements[roster.digest] = dict(vars(placement))
+            del placements[roster.digest]["get_sharing_round"]  # It reads the ledger of one peer.
         vars(placement).update(placements[roster.digest])
 
     with ExitStack() as stack:

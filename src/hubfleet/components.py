@@ -12,6 +12,7 @@ from hubfleet.aggregation.vector_store import VectorStore
 from hubfleet.archive.archive import Archive
 from hubfleet.archive.history import History
 from hubfleet.archive.placement import ReplicaPlacement
+from hubfleet.archive.proposal_copy import ProposalCopier
 from hubfleet.archive.restoration import RoundRestorer
 from hubfleet.archive.space import check_voting_space
 from hubfleet.archive.symbol_counter import SymbolCounter
@@ -107,7 +108,7 @@ class PeerComponents:
             lambda byte_count: check_voting_space(context, byte_count),
         )
         ShardReducer(context, current_plan, vector_store, disseminator.server.publish_shard)
-        placement = ReplicaPlacement(context.roster)
+        placement = ReplicaPlacement(context.roster, lambda number: context.ledger.get_sharing_round(number))
         context.roster_changed.subscribe(lambda: placement.set_roster(context.roster))
         self.history: History = History(context, links, store, disseminator, placement)
         self.archive = archive = Archive(
@@ -167,6 +168,12 @@ class PeerComponents:
         )
 
         archive.confirmed_changed.subscribe(self.voter.report_changes)
+        copier = ProposalCopier(context, store, self.history)
+        follower.heartbeat_received.subscribe(
+            lambda: copier.set_proposal(
+                records.find_candidate(follower.heartbeat.proposal if follower.heartbeat else None)
+            )
+        )
 
         # Circular dependencies: each callee is constructed after its caller.
         routes.get_ineligible_neighbours = elevator.get_ineligible_neighbours

@@ -193,7 +193,6 @@ def test_rounds_of_a_pause_share_one_archived_file_while_any_is_kept(precision):
         assert count_files(0)[0] == 20
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a pause gives rounds the same replicas")
 def test_empty_rounds_outside_a_pause_share_one_archived_file():
     settings = msgspec.structs.replace(FAST_CONFIG.settings, collect_timeout=6.0)
     with Simulation(replace(FAST_CONFIG, settings=settings)) as simulation:

@@ -118,10 +118,7 @@ def test_fleet_that_cannot_load_its_model_commits_a_rollback(seed):
         restart_hosts(hosts)
 
 
-@pytest.mark.parametrize(
-    "buffer_count",
-    [3, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="no quorum can store the voted model"))],
-)
+@pytest.mark.parametrize("buffer_count", [3, 1])
 @pytest.mark.parametrize("has_parent_model", [False, True])
 def test_rollback_commits_after_the_loss_of_a_peer_during_a_vote(buffer_count, has_parent_model):
     with run_fleet() as simulation:
@@ -151,3 +148,23 @@ def test_rollback_commits_after_the_loss_of_a_peer_during_a_vote(buffer_count, h
         simulation.workload.is_submitting = True
         limit_memory(short, 8)
         restart_hosts(short)
+
+
+@pytest.mark.parametrize("buffer_count", [3, 1])
+def test_replica_that_cannot_follow_the_rounds_keeps_no_model_on_the_other_disks(buffer_count):
+    with run_fleet() as simulation:
+        *able, short = simulation.hosts
+        short.kill()
+        limit_memory([short], buffer_count)
+        round_number = set_model(simulation, able[0], create_model(simulation, 0.5, EXTRA_COUNT))
+        simulation.scheduler.ignored_checkers |= {"P4", "P5"}
+        short.start()
+        unarchived_counts = []
+        for number in range(round_number + 1, round_number + 30):
+            simulation.wait_for_round(number, able)
+            body = able[0].ledger.record.body
+            unarchived_counts.append(body.round - body.archived_round_count + len(body.unarchived_rounds))
+
+        assert max(unarchived_counts[10:]) <= 3
+        limit_memory([short], 8)
+        restart_hosts([short])

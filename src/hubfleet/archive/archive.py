@@ -197,7 +197,9 @@ class Archive:
     def _list_unconfirmed_rounds(self) -> list[int]:
         record = self._context.ledger.record
         first_round = record.body.archived_round_count
-        stop_round = min(self._disseminator.held_round + 1, first_round + NEW_ROUND_WINDOW)
+        # A peer without the memory for the rounds is still the first replica of some, and collects for its substitute.
+        last_round = self._disseminator.held_round if self._copies.can_load_model else record.round
+        stop_round = min(last_round + 1, first_round + NEW_ROUND_WINDOW)
         return [
             number
             for number in (*range(first_round, stop_round), *record.body.unarchived_rounds)
@@ -236,9 +238,8 @@ class Archive:
                 if round_number not in unchecked_rounds:
                     await self.pruner.remove_round(round_number, self._is_obsolete)
             if disseminator.held_round == held_round:
-                await disseminator.held_changed.wait(
-                    context.heartbeat_interval * (1 if rounds else REPAIR_HEARTBEATS)
-                )
+                changed = disseminator.held_changed if self._copies.can_load_model else context.ledger_changed
+                await changed.wait(context.heartbeat_interval * (1 if rounds else REPAIR_HEARTBEATS))
 
     def _must_check_replicas(self, round_number: int) -> bool:
         """Return whether fewer than CHECKING_VOTER_COUNT voters precede this peer on the ring of round_number.

@@ -18,6 +18,7 @@ from hubfleet.errors import PrunedError, UnavailableError
 from hubfleet.ledger.change import LEASE_TIMEOUT_FACTOR, count_valid_rounds
 from hubfleet.ledger.record import Commit
 from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.memory_limit import COPY_BUFFER_COUNT
 from hubfleet.runtime.tasks import Signal, get_time, run_concurrently
 from hubfleet.storage.durable import CorruptionError
 from hubfleet.store.files import ARCHIVE_DIRECTORY, RECENT_DIRECTORY
@@ -211,6 +212,12 @@ class ArchiveCopies:
         if lease := self._leases.pop(sender, None):
             lease.cancel()
 
+    @property
+    def can_load_model(self) -> bool:
+        """Whether the latest model fits into the memory. Otherwise this peer gets no further round."""
+        context = self._context
+        return context.memory_limit.has_room(context.ledger.record.body.model.size, COPY_BUFFER_COUNT)
+
     def is_pinned(self, round_number: int) -> bool:
         return round_number in self._pinned
 
@@ -309,6 +316,7 @@ class ArchiveCopies:
             (is_leaving and (is_new or request.max_age is not None))
             or (needs_space and not self._space.has_room(_secures_min_copies(request)))
             or (failure_age < retry_seconds + check_seconds and not self.has_copy(round_number))
+            or (is_new and not (self.can_load_model or self.has_files(round_number)))
             or round_number in self._store.unreadable_rounds
             or (now - self._store.read_error_time < retry_seconds and request.is_pinned)
         ):

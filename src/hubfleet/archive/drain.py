@@ -142,7 +142,9 @@ class ArchiveDrain:
         roster = self._context.roster
         if self._next_placement is None:
             self._leaving = roster.by_id.keys() - next_roster.by_id.keys()
-            self._next_placement = ReplicaPlacement(next_roster)
+            self._next_placement = ReplicaPlacement(
+                next_roster, lambda number: self._context.ledger.get_sharing_round(number)
+            )
             self._safe_copy_count = _compute_safe_copy_count(next_roster)
         if self._pending:
             await self._list_rounds(sorted(self._leaving - self._unreachable), self._get_first_round())

@@ -5,7 +5,7 @@ import contextlib
 import copy
 import math
 from collections import deque
-from collections.abc import Awaitable, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from functools import partial
 from itertools import chain, islice
 from typing import TypeVar
@@ -23,9 +23,9 @@ from hubfleet.dissemination.model_buffer import ModelBuffer, ReadModel
 from hubfleet.errors import PrunedError, UnavailableError
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.ledger import StoredCommit
-from hubfleet.ledger.record import Commit, RoundNumber
+from hubfleet.ledger.record import Commit, ModelManifest, RoundNumber
 from hubfleet.overlay.links import Links
-from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.buffers import Buffer, compute_digest
 from hubfleet.runtime.lru_cache import LruCache
 from hubfleet.runtime.tasks import collect_responses, get_time
 from hubfleet.store.round_store import RoundStore
@@ -210,15 +210,41 @@ class History:
             failed_replicas = {replica} if buffer.chunks != chunks else {replica, *failed_replicas}
         return buffer.data
 
+    async def iterate_model_chunks(
+        self, round_number: int, manifest: ModelManifest, hints: Sequence[int]
+    ) -> AsyncIterator[Buffer]:
+        """Like fetch_model, in constant memory, and also for a proposal. Each chunk is verified."""
+        replica, offsets = None, manifest.chunk_offsets
+        for index, digest in enumerate(manifest.chunk_digests):
+            request = ReadModel(
+                round_number, manifest.sha256, offsets[index], offsets[index + 1] - offsets[index]
+            )
+            failed_replicas: set[int] = set()
+            while True:
+                if replica is None:
+                    replica = await self._find_chunk_replica(
+                        round_number, manifest, index, hints, failed_replicas
+                    )
+                with contextlib.suppress(OSError):
+                    if compute_digest(chunk := await self._read_from_replica(replica, request)) == digest:
+                        break
+                failed_replicas.add(replica)
+                replica = None
+            yield chunk
+
     async def find_model_replica(
         self, round_number: int, buffer: ModelBuffer, hints: Sequence[int], excluded: set[int]
     ) -> int:
-        """Return a replica of the next chunk, a fast one if possible. Raises PrunedError or UnavailableError.
+        """Return a replica of the next chunk, a fast one if possible. Raises PrunedError or UnavailableError."""
+        index = buffer.chunks.bit_length()
+        return await self._find_chunk_replica(round_number, buffer.manifest, index, hints, excluded)
 
-        The search asks for one byte, since several replicas may answer it at once.
-        """
-        context, manifest = self._context, buffer.manifest
-        probe = ReadModel(round_number, manifest.sha256, buffer.chunks.bit_length() * manifest.chunk_size, 1)
+    async def _find_chunk_replica(
+        self, round_number: int, manifest: ModelManifest, index: int, hints: Sequence[int], excluded: set[int]
+    ) -> int:
+        """The search asks for one byte, since several replicas may answer it at once."""
+        context = self._context
+        probe = ReadModel(round_number, manifest.sha256, index * manifest.chunk_size, 1)
 
         async def ask_for_byte(peer_id: int) -> int | None:
             if peer_id in excluded:

@@ -77,7 +77,9 @@ class ReplicaPlacement:
     adds or removes.
     """
 
-    def __init__(self, roster: Roster) -> None:
+    def __init__(self, roster: Roster, get_sharing_round: Callable[[int], int] = int) -> None:
+        """get_sharing_round is that of the current ledger. By default, no two rounds share their replicas."""
+        self.get_sharing_round = get_sharing_round
         self.set_roster(roster)
 
     def set_roster(self, roster: Roster) -> None:
@@ -110,8 +112,14 @@ class ReplicaPlacement:
         return list(dict.fromkeys(chain(replicas, in_new_sites, unloaded, nearby)))[: self.copy_count]
 
     def iterate_former_replicas(self, round_number: int) -> Iterator[int]:
-        """Yield the likely replicas under earlier rosters and under store versions 1 and 2, which had no load limit."""
-        for entry_ids in self._iterate_entry_ids(round_number):
+        """Yield the likely replicas under earlier rosters and under store versions 1 and 2, which had no load limit.
+
+        Up to store version 9, only the rounds of a pause shared their replicas.
+        """
+        keys = dict.fromkeys(
+            (self.get_sharing_round(round_number), self._roster.get_sharing_round(round_number))
+        )
+        for entry_ids in chain.from_iterable(map(self._iterate_entry_ids, keys)):
             for entry_id in reversed(entry_ids):
                 yield from islice(self._iterate_site_firsts(self._iterate_from(entry_id)), self.copy_count)
                 yield from islice(self._iterate_from(entry_id), self.copy_count)
@@ -121,12 +129,12 @@ class ReplicaPlacement:
         return is_limited and self._entry_counts[peer_id] >= MAX_ENTRY_COUNT
 
     def _get_entry_id(self, round_number: int) -> int:
-        *_, entry_ids = self._iterate_entry_ids(round_number)
+        *_, entry_ids = self._iterate_entry_ids(self.get_sharing_round(round_number))
         return entry_ids[-1]
 
-    def _iterate_entry_ids(self, round_number: int) -> Iterator[list[int]]:
-        """Hash round_number to an id, again while that id is removed. Each list ends with the id of its hash."""
-        key, first_ring = self._roster.get_sharing_round(round_number), self._first_ring
+    def _iterate_entry_ids(self, key: int) -> Iterator[list[int]]:
+        """Hash a sharing round to an id, again while that id is removed. Each list ends with the id of its hash."""
+        first_ring = self._first_ring
         while True:
             # The ids of the first roster are hashed as in store version 1, so that its copies stay where they are.
             entry_ids = [first_ring[mix_seed(0, key) % len(first_ring)]]

@@ -116,6 +116,13 @@ class LedgerHead:
                 break
         return False
 
+    def get_sharing_round(self, round_number: int) -> int:
+        """Return the round whose model round_number has kept, through a pause or unchanged rounds, or else itself.
+
+        Rounds with the same result have the same replicas, and share the file of their model.
+        """
+        return self.unchanged_rounds.find_changed_round(self.roster.get_sharing_round(round_number))
+
     def is_decided(self, change: Change) -> bool:
         """Return whether change has committed, or never can."""
         return change.is_superseded(self.roster) or self.round >= change.get_last_round(self.roster.version)

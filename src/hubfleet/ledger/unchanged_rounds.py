@@ -31,6 +31,16 @@ class UnchangedRounds(msgspec.Struct, frozen=True, array_like=True, dict=True):
         index = round_number >> 3
         return 0 <= index < len(self.bitmap) and bool(self.bitmap[index] >> (round_number & 7) & 1)
 
+    def find_changed_round(self, round_number: int) -> int:
+        """Return the latest round up to round_number that is not listed."""
+        if round_number not in self:
+            return round_number
+        index = round_number >> 3
+        if clear_bits := ~self.bitmap[index] & (1 << (round_number & 7)) - 1:
+            return 8 * index + clear_bits.bit_length() - 1
+        earlier = self.bitmap[:index].rstrip(b"\xff")  # Round 0 is never listed.
+        return 8 * (len(earlier) - 1) + (earlier[-1] ^ 0xFF).bit_length() - 1
+
     def count_after(self, round_number: int) -> int:
         start_round = round_number + 1
         return (decode_bitmap(self.bitmap[start_round >> 3 :]) >> (start_round & 7)).bit_count()

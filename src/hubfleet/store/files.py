@@ -27,6 +27,7 @@ ARCHIVE_DIRECTORY = "archive"
 ABANDONED_DIRECTORY = "abandoned"
 UNPROVEN_DIRECTORY = f"{ABANDONED_DIRECTORY}/unproven"
 PROBE_PATH = f"{RECENT_DIRECTORY}/probe{TEMPORARY_SUFFIX}"
+CHUNKED_PATH = f"{RECENT_DIRECTORY}/chunks{TEMPORARY_SUFFIX}"
 MODEL_SUFFIX = ".safetensors"
 CHECKPOINT_SUFFIX = ".checkpoint"
 """Of a whole model whose round has been removed, and to which the deltas of later rounds are still added."""
@@ -180,6 +181,17 @@ class StoreFiles:
                     self.check_hash(source_round, key[1])
                     return
         self.write(name, [model])
+
+    def write_chunk(self, offset: int, chunk: Buffer) -> None:
+        """Write a part of CHUNKED_PATH. The one at offset 0 comes first."""
+        if not offset:
+            self._disk.create(CHUNKED_PATH)
+        self._disk.write(CHUNKED_PATH, offset, [chunk])
+
+    def finish_chunks(self, name: str) -> None:
+        """Like write, with the content of CHUNKED_PATH."""
+        with stage_replacement(self._disk, f"{RECENT_DIRECTORY}/{name}") as temporary_path:
+            self._disk.rename(CHUNKED_PATH, temporary_path)
 
     def write_probe(self) -> None:
         try:

@@ -18,12 +18,13 @@ import asyncio
 import errno
 import logging
 import math
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
 from contextlib import AbstractAsyncContextManager, contextmanager, nullcontext, suppress
 from dataclasses import dataclass, field
 from functools import partial
 
 from hubfleet.context import PeerContext
+from hubfleet.errors import HubfleetError
 from hubfleet.ledger.ledger import StoredCommit
 from hubfleet.ledger.record import Commit, ModelManifest
 from hubfleet.ledger.roster import Settings
@@ -37,6 +38,7 @@ from hubfleet.store.cache import ModelCache
 from hubfleet.store.deltas import DeltaFile, DeltaIndex, DeltaStep
 from hubfleet.store.files import (
     ARCHIVE_DIRECTORY,
+    CHUNKED_PATH,
     NAME_PATTERN,
     RECENT_DIRECTORY,
     ModelKey,
@@ -547,18 +549,26 @@ class RoundStore:
         if not self.has_model(*(key := (round_number, sha256))):
             await self._write_model(key, model, partial(self._index_recent_file, *key))
 
+    async def save_model_chunks(self, key: ModelKey, chunks: AsyncIterator[Buffer]) -> None:
+        """Like save_model, in constant memory. chunks raises an error unless they are the model. One call at a time."""
+        try:
+            offset = 0
+            async for chunk in chunks:
+                await self.run_on_disk(partial(self.files.write_chunk, offset, chunk))
+                offset += len(chunk)
+            finish_file = partial(self.files.finish_chunks, format_model_name(*key))
+            with self._index_failed_write(*key):
+                await self._write(self._model_lock, finish_file, partial(self._index_recent_file, *key))
+        except (OSError, HubfleetError):
+            await self.run_on_disk(partial(self._disk.remove, CHUNKED_PATH))
+            raise
+
     def _find_sharing_round(self, round_number: int, sha256: bytes) -> int | None:
-        """Return another round of the same pause whose model is this one, and is stored whole."""
-        get_sharing_round = self._context.roster.get_sharing_round
-        first_round = get_sharing_round(round_number)
-        for number in (first_round, round_number - 1, round_number + 1):
-            if (
-                number != round_number
-                and self._is_whole((number, sha256))
-                and get_sharing_round(number) == first_round
-            ):
-                return number
-        return None
+        """Return another round whose model is this one, and is stored whole."""
+        rounds = self._context.ledger.get_sharing_round(round_number), round_number - 1, round_number + 1
+        return next(
+            (item for item in rounds if item != round_number and self._is_whole((item, sha256))), None
+        )
 
     async def _write_model(self, key: ModelKey, model: Buffer, add_to_index: Callable[[], None]) -> None:
         def update_index() -> None:

@@ -8,6 +8,7 @@ import pytest
 
 from hubfleet.ledger.head import decode_head, encode_head
 from hubfleet.ledger.roster import ALL_SITES
+from hubfleet.ledger.unchanged_rounds import UnchangedRounds
 from tests.unit.core.builders import commit_round, create_ledger, create_roster
 from tests.unit.core.test_change import commit_change
 
@@ -65,3 +66,15 @@ def test_head_with_another_roster_than_its_record_is_refused():
 
     with pytest.raises(ValueError, match="does not match its record"):
         decode_head(encode_head(dataclasses.replace(ledger, roster=roster), 0))
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_unchanged_round_shares_with_the_latest_changed_one(seed):
+    rng, unchanged, expected = random.Random(seed), UnchangedRounds(), [0]
+    unchanged_share = rng.choice([0.3, 0.9, 1.0])
+    for number in range(1, 100):
+        is_unchanged = rng.random() < unchanged_share
+        unchanged = unchanged.add(number if is_unchanged else None, ())
+        expected.append(expected[-1] if is_unchanged else number)
+
+    assert list(map(unchanged.find_changed_round, range(101))) == [*expected, 100]
