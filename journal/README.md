@@ -40,6 +40,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Connected peers reported `isolated` while their disks wrote promises](isolated-while-promising.md)
 - [Coordinators stepped down in turn behind a slow former hub](stall-behind-a-former-hub.md)
 - [Data path](data-path.md)
+- [Each round without an update archived its own copies](unchanged-rounds-had-their-own-copies.md)
 - [Every batch waited in the queue of the slowest hub](queue-at-the-slowest-hub.md)
 - [Failing over in seconds](fast-failover.md)
 - [Flapping sites were elected as hubs again and again](flapping-hubs.md)
@@ -138,6 +139,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A third of the fleet loses power with the coordinator](failover-during-the-download.md)
 - [Catching up by deltas](catch-up-by-deltas.md)
 - [Catching up within 60 s](catch-up.md)
+- [Each command downloaded the whole log of changes](commands-downloaded-the-change-log.md)
 - [Every site was shown as lagging with `--max-staleness 0`](lag-without-a-staleness-window.md)
 - [Lagging sites kept many deltas in the memory of other peers](deltas-kept-for-lagging-sites.md)
 - [Paused members blocked a site's only path](paused-members-block-the-only-path.md)
@@ -197,6 +199,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A new `--keep-every` deleted the rounds that the old one had kept](new-keep-every-deleted-history.md)
 - [A pending prune deleted a model after `ENOSPC` from an fsync](pending-prune-after-a-failed-fsync.md)
 - [A removal lost a round whose loss had been accepted long before](accepted-loss-outlived-the-repair.md)
+- [A replica without the memory for the model kept rounds on every disk](short-replica-blocked-the-archive.md)
 - [A restart while the archive was full made the stall permanent](restart-keeps-the-archive-full.md)
 - [A round that a bare quorum had stored did not survive a minority](round-of-a-bare-quorum.md)
 - [A round that was copied into a running peer was confirmed before it was durable](round-restored-into-a-running-peer.md)
@@ -211,6 +214,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Some rounds had all 5 copies in one site](round-in-one-site.md)
 - [`status` asked for a prune, and the fleet went on by itself](full-archive-before-the-cleanup.md)
 - [The archive repairs of a site delayed its next round](repairs-delay-a-round.md)
+- [The archive's periodic check grew with the history](archive-check-grew-with-the-history.md)
 - [The rounds of pins, config changes and pauses counted as training](unchanged-rounds.md)
 - [The symbols of a returning site delayed its next round](symbols-delayed-a-round.md)
 - [With `--keep-rounds`, a destroyed minority took old records with it](retention-lost-records.md)
@@ -553,12 +557,15 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A minority's status named running peers as unreachable](quorum-read-in-phase-with-redraws.md)
 - [A model of many tensors exceeded the documented memory](many-tensors-exceeded-the-memory.md)
 - [A momentum close to 1 overflowed the codes of a short piece](subtractive-code-overflow.md)
+- [A peer refused to start with the documented memory](refused-at-the-documented-memory.md)
 - [A relay's own update goes to the next relay](relay-updates.md)
 - [A replica kept copying an update after its owner had returned](further-copy-after-a-pause.md)
 - [A round closes without its last percent](last-percent.md)
 - [A rounded update exceeded `--max-update-norm` after a switch to `exact`](rounded-update-after-a-switch-to-exact.md)
 - [A site missed the candidate's heartbeat after a change of its parent](new-parent-in-the-heartbeat-tree.md)
 - [A slow majority committed rounds faster than they left it](slow-majority.md)
+- [A voter with memory for under two models stopped the fleet for good](short-voter-stopped-the-fleet.md)
+- [Each change rewrote the whole log](logs-were-rewritten-whole.md)
 - [Every peer of a site imported after an outage](every-peer-imported-after-an-outage.md)
 - [Few sources left a link with a long round trip idle](few-sources-at-a-long-round-trip.md)
 - [Four kinds of Flower app passed the check and trained another model](flower-rules-beyond-the-probe.md)
@@ -575,6 +582,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [The CPU time of a box from its model to its update](update-passes.md)
 - [The fixed cost of a round](fixed-cost-of-a-round.md)
 - [The roles of a large fleet](large-fleet-roles.md)
+- [The running sums ignored the memory limit](sums-ignored-the-memory-limit.md)
 - [The tail of a delta's spread](delta-spread.md)
 - [The timing of the hand-ins](hand-in-timing.md)
 - [The two fastest sites could not reach each other](two-sites-without-a-route.md)

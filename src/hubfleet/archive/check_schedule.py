@@ -35,7 +35,7 @@ class CheckSchedule:
         get_failing_peers: Callable[[], Collection[int]],
         offset: int,
     ) -> None:
-        """stored_rounds start as settled. get_version returns a number that changes with the members.
+        """Most stored_rounds start as settled. get_version returns a number that changes with the members.
 
         offset selects the first sample. It should differ between starts, so that restarts starve no round.
         """
@@ -46,8 +46,9 @@ class CheckSchedule:
         self._has_regressed = False
         self._states = bytearray()
         """The _RoundState of each round number."""
-        self._extend(rounds := list(stored_rounds))
-        for number in rounds:
+        self._extend(rounds := sorted(stored_rounds))
+        # The newest rounds may never have been complete. The rest of NEWEST_ROUND_COUNT shows a longer gap.
+        for number in rounds[: -(NEWEST_ROUND_COUNT * 3 // 4)]:
             self._states[number] = _RoundState.SETTLED
 
     def record_result(self, round_number: int, states: Mapping[int, CopyState]) -> None:
