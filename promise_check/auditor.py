@@ -7,7 +7,7 @@ from collections import defaultdict
 
 from promise_check.clients import RETRY_CODES, Clients, wait_until
 from promise_check.dtypes import INITIAL_TENSORS, list_tensor_errors, load_weights, measure_rounding
-from promise_check.record import get_update_key
+from promise_check.record import get_update_key, is_unchanged
 from promise_check.rounding import RoundingSeries, compute_rms, list_block_violations
 from promise_check.running_variance import STATISTIC_NAME, list_statistic_errors
 from promise_check.workload import (
@@ -36,6 +36,7 @@ class Auditor:
     def __init__(self, clients: Clients) -> None:
         self.clients, self.recorder, self.random = clients, clients.recorder, clients.random
         self.verified_round = -1
+        self.unchanged_rounds: set[int] = set()
         self.included_base_rounds: dict[str, int] = {}  # The highest of each peer.
         self._rounding_series: dict[str, RoundingSeries] = defaultdict(RoundingSeries)
         clients.start_task(self._follow_ledger())
@@ -57,7 +58,7 @@ class Auditor:
     async def _follow_ledger(self) -> None:
         settings, trainer_peers = self.clients.settings, self.clients.trainer_peers
         models = {-1: create_initial_weights(settings.parameter_count)}
-        extra_tensors = INITIAL_TENSORS
+        extra_tensors, model_hash = INITIAL_TENSORS, None
         while True:
             number = self.verified_round + 1
             content = await self.fetch_round(number, "/model")
@@ -102,7 +103,9 @@ class Auditor:
                     self.clients.rounds_by_id[rejection["update_id"]] = number
             if not trainer_peers and not settings.has_controls:
                 del models[number - 1]
-            self.verified_round = number
+            if is_unchanged(records[0], model_hash):
+                self.unchanged_rounds.add(number)
+            self.verified_round, model_hash = number, records[0]["model_hash"]
 
     def _check_rounded_tensors(self, record: dict, models: dict[int, Weights], changes: Weights) -> dict:
         """Return the fields of a `model` event. Only a tensor of `changes` is large enough to be rounded."""

@@ -3,7 +3,7 @@
 import dataclasses
 import itertools
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Set
 
 from promise_check.record import REPLACED_REASON, History, get_update_key
 
@@ -33,13 +33,19 @@ def list_controls(events: list[dict], last_round: int) -> list[Controls]:
     return controls
 
 
-def list_released_rounds(events: list[dict], last_round: int) -> set[int]:
-    """Return the rounds whose models the retention settings have released by `last_round`."""
-    released, kept = set(), set()
+def list_released_rounds(events: list[dict], last_round: int, unchanged_rounds: Set[int]) -> set[int]:
+    """Return the rounds whose models the retention settings have released by `last_round`.
+
+    `keep_rounds` keeps the last rounds, and as many of those that are not in `unchanged_rounds`.
+    """
+    released, kept, changed_rounds = set(), set(), []
     for latest_round, controls in enumerate(list_controls(events, last_round)):
+        if latest_round and latest_round not in unchanged_rounds:
+            changed_rounds.append(latest_round)
         old_rounds = range(latest_round + 1 - controls.keep_rounds if controls.keep_rounds else 0)
         kept.update(old_rounds[:: controls.keep_every] if controls.keep_every else ())
-        released.update(set(old_rounds).difference(kept, controls.pins.values()))
+        last_changed_rounds = changed_rounds[-controls.keep_rounds :]
+        released.update(set(old_rounds).difference(kept, last_changed_rounds, controls.pins.values()))
     return released
 
 
@@ -123,10 +129,24 @@ def check_pause_and_config(history: History) -> Iterator[str]:
             yield f"the fit {get_update_key(fit)} got the config {fit.get('config')}, expected {expected.config}"
 
 
+def _may_lose_change(history: History, change_round: int, round_number: int, has_momentum: bool) -> bool:
+    """Whether a quorum may lack the change of `change_round` in `round_number`.
+
+    With `has_momentum` in `change_round`, a quorum stores the change before its commit, and an outage keeps it.
+    """
+    start, end = history.get_commit_time(change_round - 1), history.get_commit_time(round_number)
+    events = history.events
+    return any(start < event["time"] < end and not event["intact"] for event in events["condition"]) and (
+        not has_momentum
+        or change_round <= history.last_old_round
+        or any(start < event["time"] < end for event in events["disk_loss"])
+        or any(change_round <= event["round"] < round_number for event in events["roster"])
+    )
+
+
 def check_momentum(history: History) -> Iterator[str]:
     """`formula` uses the record's step. That step follows from the settings and the last non-empty round."""
     controls, last_round = _list_recorded_controls(history), None
-    outage_times = [event["time"] for event in history.events["condition"] if not event["intact"]]
     for number, record in sorted(history.rounds.items())[1:]:
         settings = controls[number - 1]
         if record["updates"]:
@@ -137,10 +157,11 @@ def check_momentum(history: History) -> Iterator[str]:
             }
             actual = {field: record.get(field, value) for field, value in expected.items()}
             if record.get("is_momentum_lost"):
-                start = history.get_commit_time((last_round or number) - 1)
                 actual["momentum_round"] = expected["momentum_round"]
-                if not any(start < time < history.get_commit_time(number) for time in outage_times):
-                    yield f"round {number} has lost its momentum, although a quorum has kept running"
+                if not last_round or not _may_lose_change(
+                    history, last_round, number, bool(controls[last_round - 1].server_momentum)
+                ):
+                    yield f"round {number} has lost its momentum, although a quorum has the last change"
             if actual != expected:
                 yield f"round {number} has {actual}, expected {expected}"
             last_round = number

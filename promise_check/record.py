@@ -71,6 +71,11 @@ def is_frozen(status: dict) -> bool:
     return status["state"] == "recovering" and "frozen" in (status.get("suspension_reason") or "")
 
 
+def is_unchanged(record: dict, parent_model_hash: str | None) -> bool:
+    """Whether a round has no update and keeps the model, so that it counts neither as staleness nor as trained."""
+    return not record["updates"] and record["model_hash"] == parent_model_hash
+
+
 class History:
     """A record indexed for the checks, with times in seconds since its first event."""
 
@@ -85,6 +90,12 @@ class History:
         self.load_end = min((event["time"] for event in self.events["load_end"]), default=duration)
         self.end_time = max((event["time"] for event in self.events["end"]), default=self.load_end)
         self.rounds = {event["round"]: event for event in self.events["round"]}
+        self.unchanged_rounds = {
+            number
+            for number, record in self.rounds.items()
+            if is_unchanged(record, self.rounds.get(number - 1, {}).get("model_hash"))
+        }
+        self.last_old_round = max((event["round"] for event in self.events["upgrade"]), default=-1)
         self.sends = {
             get_update_key(event): event for event in (self.events["send"] + self.events["fit"])[::-1]
         }

@@ -78,9 +78,19 @@ def check_copies(history: History) -> Iterator[str]:
 
 
 def check_archive(history: History) -> Iterator[str]:
+    """An old release may count every round as changed, up to a last round that the record only bounds."""
+    unchanged_rounds = history.unchanged_rounds
+    last_rounds = [-1, *sorted(number for number in unchanged_rounds if number <= history.last_old_round)]
+    candidates = ({number for number in unchanged_rounds if number > last} for last in last_rounds)
+    yield from min((list(_check_archive(history, rounds)) for rounds in candidates), key=len)
+
+
+def _check_archive(history: History, unchanged_rounds: set[int]) -> Iterator[str]:
     events = {event["round"]: event for event in history.events["archive"]}
     members = set(history.events["roster"][-1]["members"])
-    released_rounds = list_released_rounds(history.events["control"], max(history.rounds, default=0))
+    released_rounds = list_released_rounds(
+        history.events["control"], max(history.rounds, default=0), unchanged_rounds
+    )
     for number in range(sum(commit_time <= history.load_end for commit_time in history.commit_times)):
         expected_code = 410 if number < history.get_oldest_round() or number in released_rounds else 200
         event = events.get(number, {"code": None})
@@ -125,10 +135,9 @@ def check_ledger(history: History) -> Iterator[str]:
 
 def check_formula(history: History) -> Iterator[str]:
     errors = {event["round"]: event["formula_error"] for event in history.events["model"]}
-    last_eight_bit_round = max((event["round"] for event in history.events["upgrade"]), default=-1)
     for number, record in history.rounds.items():
         tolerance = FORMULA_TOLERANCE if record.get("momentum_round") is None else MOMENTUM_TOLERANCE
-        if history.settings.has_eight_bit_batches and number <= last_eight_bit_round:
+        if history.settings.has_eight_bit_batches and number <= history.last_old_round:
             tolerance = EIGHT_BIT_TOLERANCE
         if not errors.get(number, math.nan) <= tolerance:
             yield f"the model of round {number} differs from the formula by {errors.get(number)}"
@@ -243,9 +252,8 @@ def _list_unchanged_round_counts(history: History, update: dict) -> range:
     for number in range(update["base_round"] + 1, update["round"]):
         if number not in rounds or number - 1 not in rounds:
             unknown_count += 1
-        elif not rounds[number]["updates"]:
-            known_count += rounds[number]["model_hash"] == rounds[number - 1]["model_hash"]
-    is_old = any(update["base_round"] <= event["round"] for event in history.events["upgrade"])
+        known_count += number in history.unchanged_rounds
+    is_old = update["base_round"] <= history.last_old_round
     return range(0 if is_old else known_count, known_count + unknown_count + 1)
 
 

@@ -37,7 +37,7 @@ class Connectivity:
     def update(self) -> None:
         now, blocked = self._network.scheduler.now, self._network.blocked
         fully_blocked = self._network.fully_blocked
-        majority = self._find_majority(
+        majority = self._find_compatible_majority(
             [host.id for host in self._hosts if host.is_healthy and host.is_enrolled],
             lambda left, right: not (blocked[left] >> right | blocked[right] >> left) & 1,
         )
@@ -75,6 +75,23 @@ class Connectivity:
             return network.can_dial(source_id, target_id)
         member = source.ledger.roster.by_id.get(target_id)
         return member is not None and member.address == target.member.address
+
+    def _find_compatible_majority(
+        self, peer_ids: list[int], is_adjacent: Callable[[int, int], bool]
+    ) -> set[int]:
+        """Like _find_majority, without the hosts that lack the highest release of which the component knows.
+
+        A later release does not help such a host while only hosts outside the component know of its commit.
+        """
+        majority = self._find_majority(peer_ids, is_adjacent)
+        installations = {item: self._hosts[item].installation for item in sorted(majority)}
+        if not majority or not all(installations.values()):
+            return majority
+        release = max(installation.known for installation in installations.values())
+        return self._find_majority(
+            [item for item, installation in installations.items() if release in installation.installed],
+            is_adjacent,
+        )
 
     def _find_majority(self, peer_ids: list[int], is_adjacent: Callable[[int, int], bool]) -> set[int]:
         """Return the connected component of at least quorum_size of peer_ids, or an empty set."""

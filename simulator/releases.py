@@ -25,6 +25,8 @@ class SimulatedInstallation:
         self.installed = {FIRST_RELEASE}
         self.required = FIRST_RELEASE
         """The highest release that any ledger has committed."""
+        self.known = FIRST_RELEASE
+        """The highest release that this machine has started, or that one of its ledgers has committed."""
         self._disk = disk
         self._max_check_seconds = max_check_seconds
         self._rng = rng
@@ -55,6 +57,7 @@ class SimulatedInstallation:
     ) -> Callable[[], Coroutine]:
         """Return the replacement of peer.run."""
         self.running = interface.wire_version = release
+        self.known = max(self.known, release)
         self.switch, self.survey = UpgradeSwitch(peer, interface, self), ReleaseSurvey(peer, self)
         load_state = peer.components.state.load
 

@@ -60,12 +60,13 @@ def verify_rounds(
             if (update.peer, update.base_round) in settled_keys:
                 raise VerificationError(f"round {view.round} repeats update {update.update_id}")
             settled_keys.add((update.peer, update.base_round))
-            # The rounds up to views[0] may be unchanged too, and the peers of an older checkout count none.
-            max_count = max(0, views[0].round - update.base_round)
-            max_count += sum(number > update.base_round for number in unchanged_rounds)
-            if not 0 <= (count := update.unchanged_round_count) <= max_count:
+            min_count = sum(number > update.base_round for number in unchanged_rounds)
+            # The rounds up to views[0] may be unchanged too.
+            max_count = min_count + max(0, views[0].round - update.base_round)
+            if not min_count <= (count := update.unchanged_round_count) <= max_count:
                 raise VerificationError(
-                    f"update {update.update_id} has unchanged_round_count {count}, expected 0 to {max_count}"
+                    f"update {update.update_id} has unchanged_round_count {count}, "
+                    f"expected {min_count} to {max_count}"
                 )
         if not view.updates and view.model_hash == parent.model_hash:
             unchanged_rounds.append(view.round)

@@ -36,8 +36,10 @@ class Operator:
         return list_controls(self.events, max((event["round"] for event in self.events), default=0))[-1]
 
     def list_released_rounds(self, margin: int = 0) -> set[int]:
+        """With a `margin` of further rounds, return every round that may be released by then."""
         last_round = self.fleet.clients.latest_round + margin
-        return {*range(self.oldest_round), *list_released_rounds(self.events, last_round)}
+        unchanged_rounds = set() if margin else self.fleet.auditor.unchanged_rounds
+        return {*range(self.oldest_round), *list_released_rounds(self.events, last_round, unchanged_rounds)}
 
     async def _choose_round(self) -> int:
         """Return a round that cannot expire while a command runs."""

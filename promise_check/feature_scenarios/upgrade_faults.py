@@ -162,9 +162,7 @@ async def run_upgrades_with_controls(fleet: Fleet) -> None:
         await operator.set_file()
         await operator.set_pause()
         await upgrade_fleet(fleet, version, command, victims)
-        fleet.impaired.update(
-            fleet.members
-        )  # Every peer has restarted, so an exact fleet may lose its momentum.
+        fleet.impaired.update(fleet.members)  # Every peer has restarted.
         fleet.record_conditions("restart for the upgrade")
         fleet.impaired = set(victims)
         fleet.record_conditions("end of the restart")

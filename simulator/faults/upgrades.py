@@ -49,6 +49,8 @@ class Upgrades:
         for entry in host.ledger.changes:
             order = entry.signed.decode().upgrade
             self.decided.add(decode_release(order))
+            if is_order(order):
+                host.installation.known = max(host.installation.known, decode_release(order))
             if is_order(order) and any(decode_release(order)) and decode_release(order) not in self.committed:
                 self.committed.add(decode_release(order))
                 for other in self._fleet.all_hosts:

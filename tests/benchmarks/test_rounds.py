@@ -71,6 +71,18 @@ def test_verification_recomputes_the_unchanged_round_count():
         verify_rounds(*create_history([update], [update]), SEED)
 
 
+def test_verification_requires_that_an_unchanged_round_is_not_counted_as_staleness():
+    def verify_late_update(update):
+        (first, last), read_model = create_history([update], [update])
+        empty = msgspec.structs.replace(first, round=2, record_hash="2", parent_hash="1")
+        last = msgspec.structs.replace(last, round=3, record_hash="3", parent_hash="2")
+        verify_rounds([first, empty, last], lambda number: read_model(max(1, number - 1)), SEED)
+
+    verify_late_update(msgspec.structs.replace(create_update("a", 1, 2), unchanged_round_count=1))
+    with pytest.raises(VerificationError, match="unchanged_round_count 0, expected 1 to 1"):
+        verify_late_update(create_update("a", 1, 3))
+
+
 def test_verification_recomputes_the_clip_factor_of_max_update_norm():
     update = create_update("a", 1, 2)
     _, read_model = create_history([update], [update])

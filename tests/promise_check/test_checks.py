@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from promise_check import dtypes, running_variance, workload
+from promise_check.controls import list_released_rounds
 from promise_check.features import check_metrics
 from promise_check.machines import convert_fault_log
 from promise_check.record import get_update_key
@@ -288,6 +289,16 @@ SET_MOMENTUM = combine_edits(
     add_event(kind="control", time=290, round=29, server_momentum=0.9),
     set_fields("round", {"round": 30}, server_momentum=0.9, momentum_round=29, is_momentum_lost=False),
 )
+LOSE_MOMENTUM_IN_OUTAGE = combine_edits(
+    add_event(kind="control", time=270, round=27, server_momentum=0.9),
+    *(
+        set_fields("round", {"round": number}, server_momentum=0.9, momentum_round=number - 1)
+        for number in (28, 29)
+    ),
+    set_fields("round", {"round": 30}, server_momentum=0.9, momentum_round=None, is_momentum_lost=True),
+    add_event(kind="condition", time=296, name="SIGKILL", intact=[], cut_off=[]),
+    add_event(kind="condition", time=297, name="start", intact=PEERS, cut_off=[]),
+)
 SET_CONFIG = combine_edits(
     add_event(kind="control", time=280, round=28, config={"epochs": 2}),
     set_fields("fit", {"base_round": range(28, 30)}, config={"epochs": 2}),
@@ -431,6 +442,42 @@ EDITS += [
     for valid_edit, edits in FEATURE_EDITS.items()
     for check_name, edit in edits
 ]
+
+
+@pytest.mark.parametrize(
+    ("edit", "is_valid"),
+    [
+        (combine_edits(), False),
+        (add_event(kind="disk_loss", time=270, peer="a", update_ids=[], last_copy_ids=[]), False),
+        (add_event(kind="disk_loss", time=296, peer="a", update_ids=[], last_copy_ids=[]), True),
+        (add_event(kind="upgrade", time=296, round=28), False),
+        (add_event(kind="upgrade", time=296, round=29), True),
+    ],
+)
+def test_outage_excuses_a_lost_momentum_only_if_a_quorum_may_lack_the_change(edit, is_valid):
+    assert ("momentum" not in find_violations(LOSE_MOMENTUM_IN_OUTAGE, edit)) == is_valid
+
+
+def test_retention_also_keeps_the_last_rounds_that_changed_the_model():
+    events = [{"round": 1, "keep_rounds": 2}]
+
+    assert list_released_rounds(events, 6, set()) == {0, 1, 2, 3, 4}
+    assert list_released_rounds(events, 6, {3, 5, 6}) == {0, 1, 3}
+
+
+@pytest.mark.parametrize(
+    ("code", "has_old_release", "is_valid"), [(200, False, True), (410, False, False), (410, True, True)]
+)
+def test_archive_check_does_not_count_an_unchanged_round_as_trained(code, has_old_release, is_valid):
+    edits = [
+        set_fields("round", {"round": 30}, updates=[], model_hash="model-29"),
+        add_event(kind="control", time=100, round=10, keep_rounds=28),
+        set_fields("archive", {"round": range(2)}, code=410),
+        set_fields("archive", {"round": 2}, code=code),
+        *([add_event(kind="upgrade", time=300, round=30)] if has_old_release else []),
+    ]
+
+    assert ("archive" not in find_violations(*edits)) == is_valid
 
 
 @pytest.mark.parametrize("edit", [combine_edits(), *FEATURE_EDITS])

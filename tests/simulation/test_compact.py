@@ -6,7 +6,7 @@ import io
 import numpy as np
 import pytest
 
-from hubfleet.codec import entropy, quantization
+from hubfleet.codec import dither, entropy, quantization
 from hubfleet.ledger.roster import Precision, Settings
 from simulator import FleetConfig, Simulation, Violation, create_sites
 from simulator import workload as workload_module
@@ -118,6 +118,21 @@ def plant_constant_seed(monkeypatch):
     plant_rounding(monkeypatch, lambda rng, count: np.random.default_rng(0).random(count))
 
 
+def plant_shifted_subtractive_dither(monkeypatch):
+    """The encoder adds a twentieth of a code more than the decoder subtracts, and reports its true squared error."""
+    round_values, table = quantization.round_values, dither.generate_table()
+    shifted_table = table._replace(fractions=table.fractions + np.float32(0.05))
+
+    def round_with_shift(values, step, *arguments):
+        with monkeypatch.context() as patch:
+            if step.is_subtractive:
+                patch.setattr(dither, "generate_table", lambda: shifted_table)
+                patch.setattr(quantization, "_MAX_RESIDUAL_STEPS", np.inf)
+            return round_values(values, step, *arguments)
+
+    monkeypatch.setattr(quantization, "round_values", round_with_shift)
+
+
 def plant_error_factor(monkeypatch, factor):
     round_values = quantization.round_values
 
@@ -181,6 +196,7 @@ def test_every_round_with_updates_is_rounded():
         (plant_floor, "precision .* (bias|the record's bound)"),
         (plant_rounding_to_nearest, "precision .* bias"),
         (plant_constant_seed, "precision .* (bias|the record's bound)"),
+        (plant_shifted_subtractive_dither, "precision .* bias .* upwards"),
         (plant_understated_bound, "precision .* the record's bound"),
         (plant_unreported_rounding, "precision .* (no bound|the record's bound)"),
         (plant_dropped_update, "P3 .* weight"),

@@ -1,6 +1,7 @@
 """`hubfleet upgrade` in a simulated fleet, whose releases all have different wire and store versions."""
 
 import asyncio
+import math
 from unittest.mock import Mock
 
 import pytest
@@ -376,6 +377,31 @@ def test_box_without_the_release_dials_slowly(monkeypatch):
         )
         simulation.run_for(30)
         assert 0 < interface.connect.call_count <= 45
+
+
+def test_box_without_the_running_release_counts_as_connected_once_its_component_knows_of_the_next():
+    with Simulation(CONFIG) as simulation:
+        upgrades, (*others, late_host) = stage_release(simulation), simulation.hosts
+        late_host.installation.installed.remove(RELEASE)
+        upgrades.submit_order(others[0], RELEASE)
+        wait_for_switch(simulation, others)
+        upgrades.install_release(simulation.hosts, NEXT_RELEASE)
+        cut_ids = []
+
+        def leave_bare_quorum(host):
+            absent_hosts = [host, *(item for item in others if item is not host)][:3]
+            cut_ids.append(simulation.partition(absent_hosts, simulation.list_other_hosts(absent_hosts)))
+
+        upgrades.on_commit = leave_bare_quorum
+        upgrades.submit_order(others[0], NEXT_RELEASE)
+        simulation.run_until(lambda: cut_ids, 60, "the commit")
+        simulation.run_for(120)
+        assert late_host.installation.running == FIRST_RELEASE
+        assert simulation.connectivity.majority_since == math.inf
+        simulation.heal_partition(cut_ids[0])
+        assert simulation.connectivity.connected_since[late_host.id] == simulation.now
+        wait_for_switch(simulation, simulation.hosts, NEXT_RELEASE)
+        simulation.finish()
 
 
 @pytest.mark.parametrize("seed", [1, 2])
