@@ -122,6 +122,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A cancelled request blocked its source for the rest of a download](cancelled-request-blocked-a-download.md)
 - [A catch-up by deltas waited for round trips](round-trips-of-a-delta-path.md)
 - [A catch-up waited for one congested or lost source](catch-up-waited-for-one-source.md)
+- [A change committed a second model during a slow download](changes-wait-for-a-catch-up.md)
 - [A holder's hung disk made other peers answer 503](hung-holder-blocks-search.md)
 - [A large site finds its only path too late (open)](only-path-of-a-large-site.md)
 - [A path of deltas broke once it had outlasted 8 commits](delta-path-outlasted-the-commit-cache.md)
@@ -148,6 +149,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [The neighbours of an importer with a slow port lag](slow-importer.md)
 - [The peers of a slow site imported different rounds at once](site-imports-several-rounds.md)
 - [A site that returned just before a commit needed two downloads](return-before-a-commit.md)
+- [The second coordinator after a restart of all peers missed P5](second-coordinator-after-a-restart.md)
 - [What a restart of 30% costs](restart-costs.md)
 
 ## Transport and slow links
@@ -179,6 +181,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Outbound-only sites](outbound-only-sites.md)
 - [One timeout was taken for a wrong MTU](interrupted-black-hole-diagnosis.md)
 - [Paths that drop only large packets](black-holes.md)
+- [Several importers fetched the same chunks over a slow link](duplicate-imports-on-a-slow-link.md)
 - [Slow links, and link rates that are missing or wrong](slow-links.md)
 - [The control traffic of a thin site uses one link](thin-sites.md)
 - [The dials of a large site congest its slow link (fixed for 13 peers at 128 kbit/s)](dial-storm-of-a-large-site.md)
@@ -588,6 +591,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [The two fastest sites could not reach each other](two-sites-without-a-route.md)
 - [Three coordinators passed a decided round among themselves](votes-after-an-abandoned-proposal.md)
 - [Three ways in which a failed root cost its site an upload or a round](second-uploads-after-a-failed-root.md)
+- [Two warnings of `init` did not follow their bounds](warnings-from-the-bounds.md)
 - [What a round costs each peer](per-peer-protocol-cost.md)
 - [Encoded vectors, from the box to the hub](encoded-vectors.md)
 - [Summing rounded batches as they arrive](running-sums.md)

@@ -9,10 +9,10 @@ import pytest
 from hubfleet.ledger.roster import ALL_SITES, Precision, Settings
 from simulator import Simulation, Site
 from simulator.deltas import create_delta
+from simulator.faults.replacements import create_model
 from simulator.large_fleet import scale_flow_control
 from simulator.scenarios.table.common import create_config
 from simulator.traffic import record_transfers
-from simulator.violation import Violation
 from tests.simulation.test_controls import wait_for_served_round
 
 MODEL_BYTES = 8e6
@@ -170,7 +170,6 @@ def test_site_that_is_cut_off_during_a_download_returns_with_one_importer(seed):
         assert sum(item.size for item in imports) < 1.2
 
 
-@pytest.mark.xfail(raises=Violation, strict=True, reason="the change of a replacement is a whole model")
 def test_compact_site_catches_up_in_time_beside_a_rollback():
     """The link is just fast enough for `init` not to warn."""
     with run_fleet(1, 40, Settings(300.0, 10.0, precision=Precision.COMPACT)) as (simulation, site, others):
@@ -182,6 +181,40 @@ def test_compact_site_catches_up_in_time_beside_a_rollback():
         simulation.operator.set_model(others[0], simulation.history.models[2], 2)
 
         simulation.wait_for_round(4, site)
+
+
+@pytest.mark.parametrize(("download_seconds", "precision"), [(28, Precision.EXACT), (39, Precision.COMPACT)])
+def test_series_of_new_models_leaves_a_site_one_download_behind(monkeypatch, download_seconds, precision):
+    monkeypatch.setattr("hubfleet.ledger.record.compute_chunk_size", lambda size: size // 32)  # As for 8 MB.
+    with run_fleet(3, download_seconds, Settings(300.0, 10.0, precision=precision)) as (
+        simulation,
+        site,
+        others,
+    ):
+        commit_times, lags = {}, []
+        for value in (0.25, 0.5, 0.75):
+            request = simulation.operator.set_model(others[0], create_model(simulation, value, 0))
+            while request.round is None:
+                simulation.run_for(0.25)
+                held_round = min(host.peer.components.disseminator.held_round for host in site)
+                lags.append(simulation.now - commit_times.get(held_round + 1, simulation.now))
+            commit_times[request.round] = simulation.now
+            simulation.run_for(0.3 * download_seconds)
+
+        assert max(lags) > download_seconds / 2
+        assert max(*lags, measure_max_lag(simulation, site, request.round)) < download_seconds + 10
+
+
+def test_change_waits_for_a_minute_at_most_for_a_site_that_does_not_catch_up():
+    with run_fleet(1, 30, Settings(300.0, 10.0)) as (simulation, site, others):
+        simulation.run_for(5)
+        site[0].peer.components.disseminator.is_catch_up_critical = lambda: True
+        simulation.run_for(5)
+        start_time = simulation.now
+
+        commit_change(simulation, others[0], is_paused=True)
+
+        assert 60 <= simulation.now - start_time < 70
 
 
 def test_site_with_a_slower_link_than_stated_finishes_a_download():

@@ -336,7 +336,7 @@ def test_commit_during_a_download_counts_towards_the_catch_up(
 
 @pytest.mark.parametrize(
     ("uplink_mbit", "round_period", "expected"),
-    [(0.128, 300.0, None), (0.1, 300.0, "below 0.128 Mbit/s"), (1.0, 420.0, "over 600 s apart")],
+    [(0.128, 300.0, None), (0.1, 300.0, "below 0.128 Mbit/s"), (1.0, 420.0, None)],
 )
 def test_warnings_name_the_limits_of_the_promises(uplink_mbit, round_period, expected):
     members = tuple(
@@ -344,6 +344,40 @@ def test_warnings_name_the_limits_of_the_promises(uplink_mbit, round_period, exp
     )
     warnings = list(iterate_warnings(Roster(members, Settings(round_period)), create_layout(250)))
     assert [expected in warning for warning in warnings] == ([True] if expected else [])
+
+
+@pytest.mark.parametrize(("round_period", "has_warning"), [(460.0, False), (480.0, True)])
+def test_link_bound_counts_towards_the_commit_interval(round_period, has_warning):
+    """A round takes 64 s on the uplinks, and 6.4 s on the downlinks."""
+    rates = (10, 100, 100, 100, 100)
+    members = tuple(
+        Member(index, f"p{index}", f"s{index}", f"p{index}:1", rate, 100.0)
+        for index, rate in enumerate(rates)
+    )
+    warnings = list(iterate_warnings(Roster(members, Settings(round_period)), create_layout(20 * 10**6)))
+    assert ["over 600 s apart" in warning for warning in warnings] == [True] * has_warning
+
+
+@pytest.mark.parametrize(
+    ("sites", "expected_seconds"),
+    [
+        (((2, 5), (2, 5), (3, 100)), 64.0),
+        (((2, 8), (2, 8), (3, 100)), None),
+        (((2, 5), (1, 5), (3, 100)), None),
+        (((4, 10), (3, 100)), 64.0),
+        (((1, 5), (1, 5), (1, 5)), None),
+    ],
+    ids=["two slow sites", "fast enough together", "no quorum", "one slow site", "no site can be absent"],
+)
+def test_slowest_uplinks_of_a_quorum_count_towards_the_catch_up(sites, expected_seconds):
+    links = [(f"s{index}", rate) for index, (size, rate) in enumerate(sites) for _ in range(size)]
+    members = tuple(
+        Member(index, f"p{index}", site, f"p{index}:1", rate, 100.0)
+        for index, (site, rate) in enumerate(links)
+    )
+    warnings = iterate_warnings(Roster(members, Settings()), create_layout(20 * 10**6))
+    matches = [f"needs {expected_seconds} s to upload" in item for item in warnings if "(P4)" in item]
+    assert matches == [True] * bool(expected_seconds)
 
 
 @pytest.mark.parametrize("error", [OSError(errno.EIO, "Input/output error"), KeyboardInterrupt()])

@@ -3,12 +3,14 @@
 import ipaddress
 from collections.abc import Iterator
 
+from hubfleet.coordinator.round_timing import COMMIT_RESERVE_SECONDS
 from hubfleet.ledger.roster import CATCH_UP_SECONDS, COMMIT_INTERVAL_SECONDS, DEFAULT_LINK_MBIT, Roster
 from hubfleet.model.layout import Layout
 from hubfleet.provisioning.link_bound import (
     compute_catch_up_bound,
     compute_link_bound,
     estimate_round_sizes,
+    find_slowest_quorum,
     list_site_links,
 )
 from hubfleet.transport.address import parse_address
@@ -52,32 +54,34 @@ def iterate_warnings(roster: Roster, layout: Layout) -> Iterator[str]:
     local_names = [member.name for member in dialled if _is_loopback(member.address)]
     if 0 < len(local_names) < len(dialled):
         yield f"other machines cannot dial the loopback address of {local_names[0]}"
-    if 0 < settings.round_period < compute_link_bound(roster, *sizes):
+    link_seconds = compute_link_bound(roster, *sizes)
+    if 0 < settings.round_period < link_seconds:
         yield f"the link bound exceeds --round-period {settings.round_period:g}"
     if 0 < settings.round_period < settings.collect_timeout:
         yield (
             f"--collect-timeout {settings.collect_timeout:g} exceeds --round-period "
             f"{settings.round_period:g}, so one late peer makes a round longer than the period"
         )
-    if settings.round_period + settings.collect_timeout >= COMMIT_INTERVAL_SECONDS:
+    close_seconds = max(settings.round_period, settings.collect_timeout)  # No round has to close earlier.
+    if close_seconds + COMMIT_RESERVE_SECONDS + link_seconds >= COMMIT_INTERVAL_SECONDS:
         yield (
-            f"with --round-period {settings.round_period:g} and --collect-timeout "
-            f"{settings.collect_timeout:g}, commits can be over {COMMIT_INTERVAL_SECONDS:g} s apart (P5)"
+            f"with --round-period {settings.round_period:g}, --collect-timeout {settings.collect_timeout:g} and a "
+            f"link bound of {link_seconds:.1f} s, commits can be over {COMMIT_INTERVAL_SECONDS:g} s apart (P5)"
         )
-    yield from _iterate_majority_warnings(roster, model_size)
+    yield from _iterate_quorum_warnings(roster, model_size)
     yield from _iterate_slow_site_warnings(roster, model_size, *sizes)
 
 
-def _iterate_majority_warnings(roster: Roster, model_size: int) -> Iterator[str]:
-    """A site that is a quorum commits during its outage, and is then the only source of the model."""
-    for link in list_site_links(roster) if len(roster.by_site) > 1 else ():
-        seconds = model_size / link.uplink_bytes_per_second
-        is_quorum = len(roster.by_site[link.site]) >= roster.quorum_size
-        if is_quorum and seconds + roster.settings.catch_up_delay > CATCH_UP_SECONDS:
-            yield (
-                f"site {link.site} has a majority of the peers and needs {seconds:.1f} s to upload the model, so "
-                f"after its outage the other sites may not catch up within {CATCH_UP_SECONDS:g} s (P4)"
-            )
+def _iterate_quorum_warnings(roster: Roster, model_size: int) -> Iterator[str]:
+    if not (links := find_slowest_quorum(roster)):
+        return
+    seconds = model_size / sum(link.uplink_bytes_per_second for link in links)
+    if seconds + roster.settings.catch_up_delay > CATCH_UP_SECONDS:
+        others = f", with the {len(links) - 1} other slowest," if len(links) > 1 else ""
+        yield (
+            f"site {links[0].site}{others} has a majority of the peers and needs {seconds:.1f} s to upload the "
+            f"model, so after an outage the other sites may not catch up within {CATCH_UP_SECONDS:g} s (P4)"
+        )
 
 
 def _iterate_slow_site_warnings(

@@ -55,8 +55,8 @@ class LivenessTracker:
         """Bitmap of the peers whose latest response has Flag.FULL."""
         self.quarantined = self.pending = self.current = self.training = 0
         """Likewise for Flag.QUARANTINED, Flag.PENDING, Flag.CURRENT and Flag.TRAINING."""
-        self.unencoded = self.incomplete = self.exporting = 0
-        """Likewise for Flag.UNENCODED, Flag.INCOMPLETE and Flag.EXPORTING."""
+        self.unencoded = self.incomplete = self.exporting = self.catching_up = 0
+        """Likewise for Flag.UNENCODED, Flag.INCOMPLETE, Flag.EXPORTING and Flag.CATCHING_UP."""
         self._live_peers = FreshSet(timeout)
         self._promised = FreshSet(timeout)
         self._accepting = FreshSet(timeout)
@@ -89,6 +89,7 @@ class LivenessTracker:
         self.unencoded = merge_flag(self.unencoded, Flag.UNENCODED)
         self.incomplete = merge_flag(self.incomplete, Flag.INCOMPLETE)
         self.exporting = merge_flag(self.exporting, Flag.EXPORTING)
+        self.catching_up = merge_flag(self.catching_up, Flag.CATCHING_UP)
         return promised
 
     def start_check(self) -> None:

@@ -14,7 +14,7 @@ from hubfleet.ledger.round_report import SiteTraffic
 from hubfleet.overlay.plan import CandidateDelta, CandidateProgress, merge_progress
 from hubfleet.transport.channel import Message
 
-FLAG_BIT_COUNT = 13
+FLAG_BIT_COUNT = 14
 MAX_ENTRY_COUNT = 64  # A merged response with more has one bitmap for each combination of flags.
 
 
@@ -36,6 +36,7 @@ class Flag(enum.IntEnum):
     EXPORTING = (
         4096  # Its and the coordinator's links are slow, and no faster neighbour has the latest round.
     )
+    CATCHING_UP = 8192  # It downloads the latest round, and would miss promise P4 with a further model.
 
 
 class PeerGroup(msgspec.Struct, frozen=True, array_like=True):
@@ -187,6 +188,8 @@ class HeartbeatResponse(Message, frozen=True):
     commit_milliseconds: Annotated[int, msgspec.Meta(ge=0)] = 0
     """With open_milliseconds, the maximum of the time since the previous round committed."""
     site_traffic: tuple[SiteTraffic, ...] = ()
+    is_commit_time_estimated: bool = False
+    """A responding peer had loaded the previous round before its commit time, so a whole quorum has restarted."""
 
 
 def merge_responses(first: HeartbeatResponse, second: HeartbeatResponse) -> HeartbeatResponse:
@@ -214,6 +217,7 @@ def merge_responses(first: HeartbeatResponse, second: HeartbeatResponse) -> Hear
         first.has_pending_fence or second.has_pending_fence,
         max(first.commit_milliseconds, second.commit_milliseconds),
         first.site_traffic + second.site_traffic,
+        first.is_commit_time_estimated or second.is_commit_time_estimated,
     )
 
 

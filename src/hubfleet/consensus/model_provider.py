@@ -19,6 +19,8 @@ class ModelProvider(Protocol):
     def held_round(self) -> int:
         """The latest committed round whose record and model are on this peer's disk, or -1."""
 
+    def is_catch_up_critical(self) -> bool: ...
+
     def is_exporting(self) -> bool:
         """See Flag.EXPORTING."""
 

@@ -205,6 +205,7 @@ class Voter:
                 self._context.roster.has_slow_link(heartbeat.coordinator)
                 and self._disseminator.is_exporting()
             )
+            | Flag.CATCHING_UP * self._disseminator.is_catch_up_critical()
             | Flag.FULL * self._is_disk_full()
             | Flag.QUARANTINED * (self._context.faults.is_quarantined() or self._lacks_vector_space())
         )
@@ -246,6 +247,7 @@ class Voter:
             candidate_progress=progress,
             has_pending_fence=self._has_pending_fence(heartbeat),
             commit_milliseconds=math.floor(1000 * max(0.0, now - self._follower.commit_time)),
+            is_commit_time_estimated=self._follower.load_time < self._follower.commit_time < math.inf,
         )
         self._sent_state, self._response_time = state, now
         self._follower.send_response(response, is_urgent)

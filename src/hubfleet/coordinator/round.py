@@ -207,6 +207,8 @@ class Round:
             self._timing.open_time = min(self._timing.open_time, now - response.open_milliseconds / 1000)
             commit_time = now - response.commit_milliseconds / 1000
             self._timing.commit_time = min(self._timing.commit_time, commit_time)
+        if response.is_commit_time_estimated:  # This peer may have received the parent after that restart.
+            self._timing.parent_known_time = -math.inf
         if response.candidate_progress:
             self._add_candidate_progress(response.candidate_progress, now)
         if new_voters := select_flagged(response.entries, Flag.VOTED) & ~self.voters:
@@ -319,9 +321,20 @@ class Round:
                 raise RefusedError(f"round {request.round} is already being decided")
             if request.candidate and self._has_dropped_replacement:
                 raise RefusedError(f"a new model has not reached a quorum in round {request.round}")
+            if request.may_wait:
+                self._check_catch_up(now)
             self._pending_change, self._replacement = pending_change, request.candidate
             self._close_by(now + self._settings.heartbeat_interval)
         return pending_change.get_live(now).bit_count()
+
+    def _check_catch_up(self, now: float) -> None:
+        """Raise RefusedError while a slow link carries the latest round. No period delays a change (P4)."""
+        liveness, roster = self.liveness, self._roster
+        is_slow_majority = roster.find_exporting_site(self._ballot[2]) is not None
+        peers = liveness.catching_up | (liveness.exporting if is_slow_majority else 0)
+        if peer_ids := list_bits(peers & liveness.get_live_peers(now) & roster.bitmap):
+            site = roster.by_id[peer_ids[0]].site
+            raise RefusedError(f"the slow link of site {site} still carries round {self._ledger.round}")
 
     def _has_all_promises(self, now: float) -> bool:
         """Return whether a peer without a promise can be taken as down. A promise waits for an fsync."""

@@ -19,7 +19,7 @@ from hubfleet.context import PeerContext
 from hubfleet.dissemination.adverts import AdvertExchange
 from hubfleet.dissemination.chunk_server import ChunkServer
 from hubfleet.dissemination.delta_path import DeltaPaths, is_valid_delta
-from hubfleet.dissemination.download import Download
+from hubfleet.dissemination.download import MAX_CHUNK_SECONDS, Download
 from hubfleet.dissemination.evaluation import DeltaEvaluation
 from hubfleet.dissemination.idle_time import IdleTimeEstimator
 from hubfleet.dissemination.import_policy import ImportPolicy, find_importer, find_upstream
@@ -30,6 +30,7 @@ from hubfleet.dissemination.target import EMPTY_DELTA, Target
 from hubfleet.dissemination.target_selection import TargetSelector
 from hubfleet.ledger.bitmap import encode_bitmap, make_bitmap
 from hubfleet.ledger.record import Commit, EncodedRecord, LastChange
+from hubfleet.ledger.roster import CATCH_UP_SECONDS
 from hubfleet.overlay.links import Links
 from hubfleet.overlay.plan import CandidateDelta, CandidateProgress, CandidateResult, CurrentPlan
 from hubfleet.runtime.buffers import Buffer
@@ -152,6 +153,18 @@ class ModelDisseminator:
             self._outdated_time = None
         elif self._outdated_time is None:
             self._outdated_time = get_time()
+
+    def is_catch_up_critical(self) -> bool:
+        """Return whether this peer lacks the latest round, on a link that keeps P4 for one model but not two."""
+        context, download = self._context, self._download
+        if (
+            download is None
+            or self.held_round >= context.ledger.round
+            or download.get_idle_seconds() > MAX_CHUNK_SECONDS
+        ):
+            return False
+        seconds = context.ledger.record.body.model.size / context.member.downlink_bytes_per_second
+        return seconds <= CATCH_UP_SECONDS < 2 * seconds + context.settings.catch_up_delay
 
     def is_exporting(self) -> bool:
         return self._adverts.is_round_confined(self._context.ledger.round)

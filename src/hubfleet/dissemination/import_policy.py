@@ -10,10 +10,11 @@ import heapq
 import math
 import operator
 import random
+from collections import deque
 from collections.abc import Collection, Iterator, Sequence
 
 from hubfleet.dissemination.target import Target
-from hubfleet.ledger.bitmap import has_bit
+from hubfleet.ledger.bitmap import has_bit, list_bits, make_bitmap
 from hubfleet.ledger.ranking import shuffle_peers
 from hubfleet.ledger.roster import Member, Roster, Settings
 from hubfleet.overlay.gateways import select_gateways
@@ -26,6 +27,9 @@ CATCH_UP_DELAY_HEARTBEATS = 0.5  # After a start, the links inside the site may 
 FAST_SOURCE_SECONDS = 15.0
 """A source is fast if it can send the model in this time, or can fill the site's downlink."""
 SOURCE_DRAW_COUNT = 32
+CHUNK_TIME_MARGIN = 1.5
+EXPORT_WINDOW_SECONDS = 2.0
+"""A site requests so much of a slow majority's uplink at once, and at least one chunk."""
 
 
 def _rank_site(roster: Roster, peer_ids: Sequence[int], round_number: int, live_peers: int) -> list[int]:
@@ -111,6 +115,21 @@ def _iterate_parents(roster: Roster, roots: Sequence[Member], order: Sequence[Me
         yield members[parent_index]
 
 
+def _find_shared_exporter(roster: Roster, member: Member) -> str | None:
+    """Return the slow majority site, if several other sites import from it and member is in one of them."""
+    site = roster.find_exporting_site(max(roster.by_site.values(), key=len)[0])
+    return site if site != member.site and len(roster.by_site) > 2 else None
+
+
+def _order_exported_chunks(roster: Roster, member: Member, target: Target, export_site: str) -> list[int]:
+    """Each site begins with its own share, so that a chunk leaves the slow majority once. The rest is shuffled."""
+    sites = sorted({member.site, *roster.by_site} - {export_site})
+    chunks, index = list_bits(target.manifest.nonempty_chunks), sites.index(member.site)
+    own_chunks = chunks[index * len(chunks) // len(sites) : (index + 1) * len(chunks) // len(sites)]
+    random.Random(index).shuffle(chunks)
+    return list(dict.fromkeys(own_chunks + chunks))
+
+
 class ImportPolicy:
     def __init__(
         self,
@@ -161,6 +180,14 @@ class ImportPolicy:
         self._offer_time = math.inf
         self._local_chunks = 0
         self._is_stalled = False
+        self._import_time = math.inf
+        """Since when this peer has waited for its next chunk from another site."""
+        self._chunk_seconds: deque[float] = deque(maxlen=2)
+        """Its latest such waits. Two concurrent requests can end together."""
+        self._export_site = None if member.id in hubs else _find_shared_exporter(roster, member)
+        self._export_order = (
+            _order_exported_chunks(roster, member, target, self._export_site) if self._export_site else []
+        )
         self._local_progress_time = self._progress_time = -math.inf
 
     def _compute_step_seconds(self, source: int) -> float:
@@ -176,7 +203,10 @@ class ImportPolicy:
         if not (rank := len(self.predecessors) - self.stopped_predecessor_count):
             return 0.0
         step_count = math.log2(1 + (min(rank, 1) if self.has_only_path else rank))
-        return step_count * min(map(self._compute_step_seconds, sources), default=self.step_seconds)
+        step_seconds = min(map(self._compute_step_seconds, sources), default=self.step_seconds)
+        # If this peer's own imports are slow, the link is, and the predecessors have not failed.
+        measured_seconds = min(CHUNK_TIME_MARGIN * max(self._chunk_seconds, default=0.0), FAST_SOURCE_SECONDS)
+        return max(step_count * step_seconds, measured_seconds)
 
     def is_site_idle(self, now: float) -> bool:
         """Return whether another site offers chunks, and this site has supplied none for _dial_delay."""
@@ -190,11 +220,11 @@ class ImportPolicy:
         """Count the delays from an abandoned download, since rounds may be shorter than they are (promise P4)."""
         self._offer_time = abandoned._offer_time
         self._local_progress_time = abandoned._local_progress_time
-        self._progress_time = abandoned._progress_time
+        self._progress_time, self._chunk_seconds = abandoned._progress_time, abandoned._chunk_seconds
 
     def reset_delays(self) -> None:
         """Call during an outage. Otherwise every peer of the site would import at its end."""
-        self._offer_time = math.inf
+        self._offer_time = self._import_time = math.inf
 
     def postpone_delays(self, seconds: float, now: float) -> None:
         """Call after a pause of the whole site, which is no evidence against its importer or its sources."""
@@ -211,6 +241,9 @@ class ImportPolicy:
         self._progress_time, self.needs_spare_source, self._last_source = now, False, source
         if source in self._site_peers:
             self._local_progress_time = now
+        elif self._import_time < now:
+            self._chunk_seconds.append(now - self._import_time)
+            self._import_time = math.inf
 
     def note_recovered_source(self, source: int) -> None:
         """End the stall if source, which had timed out, fills the downlink: slow sources would only displace it."""
@@ -257,6 +290,17 @@ class ImportPolicy:
         # After the outage of a slow majority, no fast peer is live, and they all import the same model.
         return new[0] if new and suppliers and not fast_count else None
 
+    def _limit_export(self, remote: dict[int, int], missing: int) -> dict[int, int]:
+        """Return remote, in which the slow majority offers only the next chunks of _export_order."""
+        site_peers = self._roster.by_site[self._export_site] if self._export_site else ()
+        if not (exporters := [peer_id for peer_id in remote if peer_id in site_peers]):
+            return remote
+        needed = missing & functools.reduce(operator.or_, map(remote.__getitem__, exporters))
+        window_bytes = EXPORT_WINDOW_SECONDS * self.get_rate(exporters[0])
+        count = math.ceil(window_bytes * STEP_CHUNK_COUNT / self._step_bytes)
+        window = make_bitmap([index for index in self._export_order if has_bit(needed, index)][:count])
+        return remote | {peer_id: remote[peer_id] & window for peer_id in exporters}
+
     def split_sources(
         self, sources: dict[int, int], missing: int, avoided: Collection[int], now: float
     ) -> tuple[dict[int, int], dict[int, int]]:
@@ -284,8 +328,10 @@ class ImportPolicy:
             return local, {}
         stall_timeout = import_delay + 1.5 * self.step_seconds
         self._is_stalled |= now - max(self._offer_time, self._progress_time) >= stall_timeout
+        if remote:
+            self._import_time = min(self._import_time, now)
         if self._is_stalled:
-            return local, remote
+            return local, self._limit_export(remote, missing)
         missing &= ~local_chunks
         return local, {
             peer_id: chunks & missing & (-1 if is_preferred else self._shards[peer_id])

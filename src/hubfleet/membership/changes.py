@@ -24,7 +24,7 @@ from hubfleet.ledger.change import Change, SignedChange
 from hubfleet.ledger.errors import ChangeRefusedError, InvalidSignatureError
 from hubfleet.ledger.record import ModelManifest
 from hubfleet.ledger.replacement import Replacement
-from hubfleet.ledger.roster import Roster
+from hubfleet.ledger.roster import CATCH_UP_SECONDS, Roster
 from hubfleet.membership.address_admission import check_dialable_members
 from hubfleet.membership.member_drain import (
     DRAIN_STEP,
@@ -66,6 +66,8 @@ class _Attempt:
     accepted_ballot: Ballot | None = None
     staged_rounds: set[int] = field(default_factory=set)
     expiry_time: float = -math.inf
+    wait_end_time: float = math.inf
+    """The end of ProposeChange.may_wait. It runs from the first offer."""
     has_checked_members: bool = False
     member_refusal: ChangeRefusedError | None = None
     """The result of that check. It becomes the refusal once no open round can have the change."""
@@ -361,10 +363,16 @@ class Changes:
             return True
         if not is_probe:
             attempt.offered_round = max(earlier_round, heartbeat.round)
+            attempt.wait_end_time = min(attempt.wait_end_time, get_time() + CATCH_UP_SECONDS)
         model = self._find_model(attempt)
         candidate = CandidateDelta(0, (context.peer_id,), None, None, model=model) if model else None
         request = ProposeChange(
-            heartbeat.round, attempt.signed, is_probe, earlier_round >= heartbeat.round, candidate
+            heartbeat.round,
+            attempt.signed,
+            is_probe,
+            earlier_round >= heartbeat.round,
+            candidate,
+            may_wait=get_time() < attempt.wait_end_time,
         )
         try:
             live_count, _ = await context.messenger.call(

@@ -24,6 +24,8 @@ class ProposeChange(Message, frozen=True):
     """An earlier ballot of this round may have the change, so only the round's commit can show its outcome."""
     candidate: CandidateDelta | None = None
     """Set exactly if change has a Replacement."""
+    may_wait: bool = False
+    """Refuse the change while an early commit could make a site miss promise P4."""
 
 
 class PendingRosterChange:

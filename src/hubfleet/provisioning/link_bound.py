@@ -2,6 +2,8 @@
 
 import math
 
+import numpy as np
+
 from hubfleet.codec.chunks import MAX_EXACT_VALUE_COUNT
 from hubfleet.ledger.roster import Member, Roster, Settings
 from hubfleet.model.layout import Layout
@@ -40,6 +42,27 @@ def compute_catch_up_bound(settings: Settings, download_seconds: float, change_s
         return download_seconds + min(download_seconds, change_seconds) / 2
     commit_count = math.ceil(download_seconds / settings.round_period) if settings.round_period else math.inf
     return download_seconds + min(download_seconds, commit_count * change_seconds)
+
+
+def find_slowest_quorum(roster: Roster) -> list[Member]:
+    """Return one member of each of the sites with the least total uplink that are a quorum without some other site.
+
+    They commit during the outage of the others, and are then the only sources. The list is empty if there are none.
+    """
+    rates = np.full(len(roster.members), math.inf)  # The least total uplink, by the number of peers.
+    rates[0], steps = 0.0, []
+    for link in list_site_links(roster):
+        size, with_site = len(roster.by_site[link.site]), np.full_like(rates, math.inf)
+        with_site[size:] = rates[:-size] + link.uplink_bytes_per_second
+        steps.append((link, size, with_site < rates))
+        rates = np.minimum(rates, with_site)
+    peer_count = min(range(roster.quorum_size, len(rates)), key=lambda count: rates[count], default=0)
+    links = []
+    for link, size, is_included in reversed(steps):
+        if is_included[peer_count]:
+            links.append(link)
+            peer_count -= size
+    return links[::-1]
 
 
 def list_site_links(roster: Roster) -> list[Member]:
