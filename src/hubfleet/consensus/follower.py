@@ -279,6 +279,8 @@ class Follower:
             if heartbeat.proposal and self.open_time is None and commit_time > self.load_time:
                 self._proposal_time = -math.inf  # commit_time is an estimate: a whole quorum has restarted.
             self.open_time = open_time if self.open_time is None else min(self.open_time, open_time)
+            if self.accept_seconds and interval < (delay := self.commit_time - commit_time) < math.inf:
+                self.accept_seconds = max(0.0, self.accept_seconds - delay)  # This peer saw the commit late.
             self.commit_time = min(self.commit_time, commit_time)
         self._tree.forward_heartbeat(channel, heartbeat, is_routine)
         self.heartbeat_received.notify()

@@ -13,7 +13,6 @@ from hubfleet.components import PeerComponents
 from hubfleet.consensus.messages import Condition, Heartbeat, HeartbeatResponse, Notice
 from hubfleet.consensus.paxos import Ballot
 from hubfleet.coordinator.hub_monitor import HubMonitor
-from hubfleet.coordinator.outages import estimate_report_shift
 from hubfleet.coordinator.round import CheckContent, Outcome, Phase, RequestShard, Round
 from hubfleet.coordinator.round_content import RoundContent
 from hubfleet.coordinator.round_timing import RoundTiming
@@ -83,8 +82,8 @@ class Coordinator:
             may_raise_ballot,
             get_time(),
         )
-        parent_shift = estimate_report_shift(report, follower, clock_offset)
-        self.round.recorder.set_clocks(clock_offset, parent_shift, follower.heartbeat_time)
+        self.round.recorder.clock_offset = clock_offset
+        self.round.recorder.previous_heartbeat_time = follower.heartbeat_time
         self.round.recorder.parent_accept_seconds = follower.accept_seconds
 
     def _extend_hubs(self, hubs: list[int], candidates: int) -> list[int]:
@@ -146,6 +145,7 @@ class Coordinator:
                                     patch=self._patch,
                                 )
                             )
+                            self.round.recorder.parent_accept_seconds = follower.accept_seconds
                         case Outcome():
                             return action
                 if self.round.phase != Phase.REDUCE:

@@ -3,8 +3,6 @@
 See journal/outage-start-times.md.
 """
 
-from collections import defaultdict
-
 from hubfleet.consensus.follower import Follower
 from hubfleet.consensus.liveness import LivenessTracker
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, list_bits, make_bitmap
@@ -32,26 +30,18 @@ def estimate_report_shift(report: RoundReport, follower: Follower, clock_offset:
 
 
 class OutageTracker:
-    """All times are Unix times of this ballot's clock."""
-
-    def __init__(
-        self, parent: RoundReport, clock_shift: float, settings: Settings, last_check_time: float, now: float
-    ) -> None:
-        """At last_check_time, no peer was absent except those of parent. clock_shift is that of parent's times."""
+    def __init__(self, parent: RoundReport, settings: Settings, now: float) -> None:
+        self._parent = parent
         self._interval = settings.heartbeat_interval
         self._max_unobserved_seconds = MAX_UNOBSERVED_TIMEOUTS * settings.failure_timeout
-        self._groups = [(time + clock_shift, make_bitmap(peer_ids)) for time, peer_ids in parent.outages]
-        self._uncertain_peers = decode_bitmap(parent.uncertain_peers)
-        other_peers = ~sum(peers for _, peers in self._groups)
-        self._groups.append((last_check_time, other_peers))
-        if now - last_check_time > self._max_unobserved_seconds:
-            self._uncertain_peers |= other_peers
-        self._recent_peers = 0
-        self._sample_time = now
+        self._start_time = self._sample_time = now
+        self._groups: list[tuple[float, int]] = []
+        """The bitmaps of the peers that this ballot has stopped hearing, by when it last heard them."""
+        self._recent_peers = self._uncertain_peers = 0
 
-    def sample_liveness(self, liveness: LivenessTracker, now: float, clock_offset: float) -> None:
-        """now is the monotonic time of liveness. The work is done once per heartbeat."""
-        if (elapsed_seconds := now + clock_offset - self._sample_time) < self._interval:
+    def sample_liveness(self, liveness: LivenessTracker, now: float) -> None:
+        """The work is done once per heartbeat."""
+        if (elapsed_seconds := now - self._sample_time) < self._interval:
             return
         recent_peers = liveness.get_live_peers(now, RECENT_HEARTBEATS * self._interval)
         if lost_peers := self._recent_peers & ~recent_peers:
@@ -60,16 +50,35 @@ class OutageTracker:
             self._uncertain_peers &= ~lost_peers
             if elapsed_seconds > self._max_unobserved_seconds:  # This peer was paused.
                 self._uncertain_peers |= lost_peers
-        self._recent_peers, self._sample_time = recent_peers, now + clock_offset
+        self._recent_peers, self._sample_time = recent_peers, now
 
-    def build_report(self, absent_peers: int, now: float) -> RoundReport:
-        """Return a report with only the time and the outages."""
-        groups = defaultdict[float, int](int)
-        for time, peers in self._groups:
-            groups[time] |= peers & absent_peers & ~self._recent_peers
-        groups[self._sample_time] |= absent_peers & self._recent_peers
+    def build_report(
+        self, absent_peers: int, check_time: float, parent_shift: float, clock_offset: float, now: float
+    ) -> RoundReport:
+        """Return a report with only the time and the outages.
+
+        At the Unix time check_time, only the peers of the parent's outages were absent. parent_shift converts the
+        parent's times to this peer's clock, and clock_offset its monotonic times.
+        """
+        is_check_old = self._start_time + clock_offset - check_time > self._max_unobserved_seconds
+        parent_uncertain_peers = decode_bitmap(self._parent.uncertain_peers)
+        sources = [
+            (self._sample_time + clock_offset, self._recent_peers, 0),
+            *((time + clock_offset, peers, self._uncertain_peers) for time, peers in self._groups),
+            *(
+                (time + parent_shift, make_bitmap(ids), parent_uncertain_peers)
+                for time, ids in self._parent.outages
+            ),
+            (check_time, absent_peers, absent_peers if is_check_old else 0),
+        ]
+        outages, uncertain_peers = [], 0
+        for time, peers, uncertain_bitmap in sources:  # The first source of a peer is the newest.
+            if group := peers & absent_peers:
+                outages.append((time, tuple(list_bits(group))))
+                absent_peers, uncertain_peers = (
+                    absent_peers & ~group,
+                    uncertain_peers | group & uncertain_bitmap,
+                )
         return RoundReport(
-            now,
-            outages=tuple((time, tuple(list_bits(peers))) for time, peers in groups.items() if peers),
-            uncertain_peers=encode_bitmap(self._uncertain_peers & absent_peers & ~self._recent_peers),
+            now + clock_offset, outages=tuple(sorted(outages)), uncertain_peers=encode_bitmap(uncertain_peers)
         )

@@ -1,5 +1,6 @@
 """Builds the RoundReport of one ballot, with work for each batch, site and absent peer only. No I/O."""
 
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterable
@@ -11,7 +12,7 @@ from hubfleet.aggregation.admission import SiteMetrics, Submit
 from hubfleet.aggregation.reduction import RoundInputs
 from hubfleet.consensus.liveness import LivenessTracker
 from hubfleet.consensus.messages import Condition, Heartbeat, Notice
-from hubfleet.coordinator.outages import OutageTracker
+from hubfleet.coordinator.outages import OutageTracker, compute_clock_shift
 from hubfleet.coordinator.round_timing import RoundTiming
 from hubfleet.ledger.bitmap import has_bit, list_bits
 from hubfleet.ledger.record import EncodedRecord
@@ -26,6 +27,9 @@ MIN_EXPORT_SHARE = 0.25
 class RoundRecorder:
     def __init__(self, timing: RoundTiming, previous: Heartbeat | None, now: float) -> None:
         """previous is the last heartbeat of an earlier ballot of this round."""
+        self.clock_offset = 0.0
+        """The Unix time minus the monotonic time."""
+        self.previous_heartbeat_time = now
         self.parent_accept_seconds: float | None = None
         self.last_peers: dict[RoundPhase, Iterable[int]] = {}
         """See RoundReport.last_sites."""
@@ -37,33 +41,15 @@ class RoundRecorder:
         """The first acceptance of each batch and its metrics, by manifest id."""
         self._traffic: dict[str, tuple[int, int]] = {}
         self._previous = previous
-        self._start_time = self._running_time = now
+        self._parent = RoundReport.decode(timing.ledger.record.body.report)
+        self._outages = OutageTracker(self._parent, timing.settings, now)
+        self._running_time = now
         self._stopped_peers = defaultdict[int, int](int)
         """By round, the bitmap of the peers with Condition.WAS_STOPPED."""
         self._is_commit_time_estimated = False
         if previous and previous.has_quorum:
             self._transitions = [("failover", -math.inf), ("prepare", now)]
             self.last_peers["failover"] = [previous.coordinator]
-        self.set_clocks(0.0, 0.0, now)
-
-    def set_clocks(self, clock_offset: float, parent_shift: float, previous_time: float) -> None:
-        """Call before any event.
-
-        clock_offset is the Unix time minus the monotonic time, parent_shift the result of estimate_report_shift, and
-        previous_time when the previous heartbeat arrived.
-        """
-        ledger, previous, now = self._timing.ledger, self._previous, self._start_time
-        parent = RoundReport.decode(ledger.record.body.report)
-        self._clock_offset = clock_offset
-        check_time = (
-            parent.time + parent_shift if parent.time else min(self._timing.commit_time, now) + clock_offset
-        )
-        live_count = len(ledger.roster.members) - sum(len(peer_ids) for _, peer_ids in parent.outages)
-        if previous and previous.has_quorum and previous.heard_peer_count >= live_count:
-            check_time = previous_time + clock_offset
-        self._outages = OutageTracker(
-            parent, parent_shift, self._timing.settings, check_time, now + clock_offset
-        )
 
     def record_liveness(self, liveness: LivenessTracker, coordinator: int, now: float) -> None:
         """Call at least once per heartbeat, so that a longer gap is a pause of coordinator."""
@@ -71,7 +57,7 @@ class RoundRecorder:
             self._transitions += [("failover", self._running_time), (self._transitions[-1][0], now)]
             self.last_peers["failover"] = [coordinator]
         self._running_time = now
-        self._outages.sample_liveness(liveness, now, self._clock_offset)
+        self._outages.sample_liveness(liveness, now)
 
     def record_notices(self, notices: Iterable[Notice]) -> None:
         for peer_id, condition, round_number in notices:
@@ -81,9 +67,25 @@ class RoundRecorder:
 
     def build_outage_report(self, live_peers: int, now: float) -> RoundReport:
         """Return a report with only the time and the outages."""
-        return self._outages.build_report(
-            self._timing.ledger.roster.bitmap & ~live_peers, now + self._clock_offset
+        parent, previous, roster = self._parent, self._previous, self._timing.ledger.roster
+        proposal_time = (
+            min(self._timing.commit_time, now) - (self.parent_accept_seconds or 0.0) + self.clock_offset
         )
+        is_measured = self._timing.commit_time < math.inf and not self._get_outage_seconds(now)
+        parent_shift = compute_clock_shift(proposal_time, parent.time) if is_measured else 0.0
+        check_time = parent.time + parent_shift if parent.time else proposal_time
+        live_count = len(roster.members) - sum(len(peer_ids) for _, peer_ids in parent.outages)
+        if previous and previous.has_quorum and previous.heard_peer_count >= live_count:
+            check_time = self.previous_heartbeat_time + self.clock_offset
+        absent_peers = roster.bitmap & ~live_peers
+        return self._outages.build_report(absent_peers, check_time, parent_shift, self.clock_offset, now)
+
+    def _get_outage_seconds(self, now: float) -> float:
+        """Return RoundTiming.outage_seconds, also if only another peer can tell that there was an outage."""
+        timing = self._timing
+        if self._is_commit_time_estimated:
+            return max(0.0, min(timing.commit_time, now) - timing.parent_record_time)
+        return timing.outage_seconds
 
     def record_phase(self, phase: RoundPhase, now: float) -> None:
         self._transitions.append((phase, now))
@@ -102,15 +104,11 @@ class RoundRecorder:
 
     def encode_report(self, inputs: RoundInputs, live_peers: int, now: float) -> bytes:
         ledger, commit_time = self._timing.ledger, min(self._timing.commit_time, now)
-        parent = RoundReport.decode(ledger.record.body.report)
         # A roster change can close a round before it opens.
         close_time = next((time for phase, time in self._transitions if phase == "reduce"), now)
         open_time = max(commit_time, min(self._timing.open_time, close_time))
         phase_seconds = defaultdict[RoundPhase, float](float, {"period": open_time - commit_time})
-        outage_seconds = self._timing.outage_seconds
-        if self._is_commit_time_estimated:
-            outage_seconds = max(0.0, commit_time - self._timing.parent_record_time)
-        if outage_seconds:
+        if outage_seconds := self._get_outage_seconds(now):
             phase_seconds["failover"] = outage_seconds
         end_times = [time for _, time in self._transitions[1:]] + [now]
         for (phase, start_time), end_time in zip(self._transitions, end_times, strict=True):
@@ -120,6 +118,9 @@ class RoundRecorder:
             self.last_peers["disseminate"] = [
                 item for item in self.export_times if self.export_times[item] == export_time
             ]
+        for phase in ("reduce", "disseminate"):
+            if self._has_ended_in_failover(phase):
+                self.last_peers[phase] = self.last_peers["failover"]
         if ledger.roster.is_paused:
             self.last_peers.pop("collect", None)
         submitted_ids = set(inputs.submitted_ids)
@@ -137,11 +138,21 @@ class RoundRecorder:
                 for phase, peer_ids in self._list_last_peers(live_peers).items()
             },
             tuple(metric_names),
-            self._build_sites(parent, submissions, metric_names, open_time),
+            self._build_sites(self._parent, submissions, metric_names, open_time),
             outage_report.outages,
             outage_report.uncertain_peers,
         )
         return msgspec.msgpack.encode(report)
+
+    def _has_ended_in_failover(self, phase: RoundPhase) -> bool:
+        """Return whether the longest attempt at phase so far has waited for peers that were then replaced."""
+        transitions = [*self._transitions, ("accept", self._running_time)]
+        attempts = [
+            (end_time - start_time, next_phase)
+            for (name, start_time), (next_phase, end_time) in itertools.pairwise(transitions)
+            if name == phase
+        ]
+        return bool(attempts) and max(attempts)[1] == "collect" and "failover" in self.last_peers
 
     def _list_last_peers(self, live_peers: int) -> dict[RoundPhase, Iterable[int]]:
         """Return last_peers, with the stopped peers if the other live_peers are no quorum."""

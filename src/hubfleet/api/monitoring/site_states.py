@@ -26,6 +26,8 @@ def list_sites(observation: Observation, statistics: Iterable[SiteStatistics]) -
         ).items():
             groups[label] = group.intersection(peer_ids)
         problems = observation.describe_groups(groups)
+        if live_peers and len(observation.live_peers) < ledger.roster.quorum_size:
+            problems.append("no quorum")
         is_current = lag == 0 if ledger.round else not observation.contributors.isdisjoint(peer_ids)
         state: SiteState = "healthy" if is_current or observation.follows_pause else "lagging"
         if not observation.is_liveness_known:
