@@ -522,6 +522,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [`audit` reported a round without holders during its prune](audit-during-a-prune.md)
 - [`audit` reported lost rounds when its own source was lost](audit-lost-its-source.md)
 - [`cluster up` stopped its peers although a quorum ran](launcher-stopped-survivors.md)
+- [Checking the monitoring against injected faults](monitoring-checker.md)
 - [Each retry of a rejected update raised the count of rejections](rejection-counted-again.md)
 - [Explaining a stall without polling](monitoring.md)
 - [`export` always failed if the peer's fetch took over 120 s](export-timed-out.md)

@@ -4,7 +4,7 @@ import math
 import random
 import time
 import traceback
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass, replace
 from typing import TextIO
@@ -40,6 +40,7 @@ from simulator.faults.retention import RetentionFaults
 from simulator.faults.sites import destroy_site, draw_acknowledgement
 from simulator.faults.symbols import destroy_replicas
 from simulator.faults.upgrades import Upgrades
+from simulator.monitoring_run import MonitoringRun, generate_monitoring_config, has_monitoring
 from simulator.operator import CHANGE_TIMEOUT_SECONDS, Operator
 from simulator.recovery_run import RecoveryRun, generate_recovery_config, has_recoveries
 from simulator.simulation import Simulation
@@ -131,6 +132,8 @@ def run_seed(
     """
     if has_recoveries(seed, fault_names):
         return _run_recovery_seed(seed, timeline, has_peer_logs, fault_names)
+    if has_monitoring(seed, fault_names):
+        return _run_monitoring_seed(seed, timeline, has_peer_logs)
     start_time = time.process_time()
     config = generate_config(random.Random(f"{seed}/config"), *peer_range)
     if (change_rng := random.Random(f"{seed}/spares")).random() < change_probability:
@@ -216,6 +219,14 @@ def _run_recovery_seed(
         return _collect_result(seed, simulation, run.run_phases, run.injectors, start_time)
 
 
+def _run_monitoring_seed(seed: int, timeline: TextIO | None, has_peer_logs: bool) -> SeedResult:
+    start_time, config = time.process_time(), generate_monitoring_config(random.Random(f"{seed}/config"))
+    with Simulation(config, seed, timeline, has_peer_logs) as simulation:
+        simulation.write_line("scenario", str(config))
+        run = MonitoringRun(simulation)
+        return _collect_result(seed, simulation, run.run_phases, [run], start_time)
+
+
 def _create_upgrade_injectors(
     seed: int, simulation: Simulation, operator: Operator | None, fault_names: Collection[str]
 ) -> list[FaultInjector]:
@@ -231,7 +242,7 @@ def _collect_result(
     seed: int,
     simulation: Simulation,
     run_phases: Callable[[], None],
-    injectors: list[FaultInjector],
+    injectors: Sequence[FaultInjector | MonitoringRun],
     start_time: float,
 ) -> SeedResult:
     violation: Exception | None = None

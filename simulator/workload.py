@@ -32,6 +32,8 @@ class Workload:
         """Replaces the random training time of a host, from its next training on."""
         self.submit_delays: dict[Host, float] = {}
         """Added once, after the current or next training of a host."""
+        self.hosts_without_trainer: set[Host] = set()
+        """From their next start on."""
         self._fleet = fleet
         self._checker = checker
         self._remote_copies = RemoteCopyChecker(fleet)
@@ -46,6 +48,8 @@ class Workload:
         fleet.start_callbacks.append(lambda host: host.loop.spawn_task(self._run_trainer(host), "trainer"))
 
     async def _run_trainer(self, host: Host) -> None:
+        if host in self.hosts_without_trainer:
+            return
         if not self._fleet.config.has_timed_training:
             host.peer.schedule.estimate_lead_seconds = lambda settings: math.inf  # type: ignore[method-assign]
         base_round = -1

@@ -14,6 +14,7 @@ from simulator.faults.retention import RetentionFaults
 from simulator.faults.sites import destroy_site
 from simulator.faults.symbols import destroy_replicas
 from simulator.faults.upgrades import Upgrades
+from simulator.monitoring_run import MONITORING_FAULT_NAME
 
 FAULT_WEIGHTS: dict[Fault, float] = {
     processes.stop_targets: 6,
@@ -102,7 +103,7 @@ def list_fault_names() -> list[str]:
         fault.__name__
         for fault in (*faults, *BOOTSTRAP_FAULTS, destroy_replicas, destroy_site, leave_with_updates)
     ]
-    names += [*RECOVERY_FAULT_NAMES, Upgrades.upgrade_fleet.__name__]
+    names += [*RECOVERY_FAULT_NAMES, MONITORING_FAULT_NAME, Upgrades.upgrade_fleet.__name__]
     return sorted(
         names
         + [
