@@ -161,6 +161,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A cut-off site opens over 250 flows a second](flows-above-the-site-limit.md)
 - [A full queue was taken for a wrong MTU](false-black-holes.md)
 - [A large sample count below the limit cost its site a second upload](needless-second-upload.md)
+- [A large site on 128 kbit/s lagged after an outage](thin-site-returns.md)
 - [A linked peer that could not dial got no model](linked-peer-cannot-dial.md)
 - [A member with a wrong address counted itself as dialable](own-wrong-address-passed-the-check.md)
 - [A nearly finished copy was abandoned for a backup that only looked fast](resumed-backup-looked-fast.md)
@@ -170,6 +171,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A site behind NAT forgot its fleet's addresses when it rejoined](rejoining-site-forgot-addresses.md)
 - [A slow site sent an update twice, or left its uplink idle](one-batch-on-a-slow-uplink.md)
 - [A slow site's batch extended the round for its own next batch](slow-site-extended-its-round.md)
+- [A thin link is measured](unstated-thin-links.md)
 - [A wrong address for the last dialable box stranded the fleet](wrong-last-address.md)
 - [An upload that kept progressing timed out and restarted](upload-timed-out-while-progressing.md)
 - [An uploaded batch missed round after round](uploaded-batch-missed-rounds.md)

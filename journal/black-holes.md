@@ -44,3 +44,8 @@ Peers of 0.2.1 close a connection at an unknown message, so support is announced
 | 3001196 | P4: an isolated peer reported round 2 after round 3 | Its latest model was damaged in `archive/`, which a start did not verify, before the state file named that round |
 | 3001444 | An intact peer was fenced | It crashed after deleting the model of an old vote, and before the state file forgot that vote |
 | 3001451 | P4: no catch-up through a newly added member | Only members of the last roll call searched, and the round that enrols a member cannot list it |
+
+## Detection on a long path
+An independent test measured 16 s at a round trip of 0.5 s. The 9 probes on the control connection followed 4 pauses of 1.25 s, so their round trips added to the 5 s. They now lie inside that time.
+At 0.3 s the detection meets the test's 12 s, which include the request's own dial. At 0.5 s it takes 10.6 to over 12 s, and 4 of 14 seeds miss (simulated, `test_black_hole_is_detected_in_about_10_seconds`).
+With 5 probes in place of 9 it was no faster. Their number is what protects a process that is short of CPU from a false detection, so it stays.

@@ -32,7 +32,7 @@ That one has 13 peers on 128 kbit/s and a period of 0. Rounds then take 2 s with
 **Real processes,** one run each: 5 of 12 peers on 128 kbit/s, rounds of 3 s, an outage of 25 s. The site learned of each commit in the next 70 s within 14 s, against 34 s before.
 Neither run has a verdict, since the testbed's final read of every model through that link timed out.
 
-**Open.** A site without a stated rate has none of this. On 128 kbit/s with short rounds, all 8 such fleets of the sweep lagged by over 120 s.
+**Later.** Both gaps are closed, by [a measurement](unstated-thin-links.md) and [a backoff](thin-site-returns.md). A site without a stated rate had none of this. On 128 kbit/s with short rounds, all 8 such fleets of the sweep lagged by over 120 s.
 Its peers could use the route after a lag, but the other sites would have to learn that too, and its first heartbeats already queue for a minute.
 
 **Tests.** `tests/simulation/test_thin_links.py`, and the 64 peers of `test_site_on_a_slow_link_catches_up_after_an_outage`.

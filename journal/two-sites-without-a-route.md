@@ -21,5 +21,7 @@ The worst of the six rounds after the cut, simulated. Other changes landed betwe
 - **What failed.** Letting the forwarding peer close its connection if that had been silent for 5 s changed nothing: most requests arrive sooner after the cut.
   Taking the detour also without a connection gave 8.2 to 15.6 s, but delayed the catch-up of a site whose dials were merely slow.
 - **What remains.** The first request across the cut still takes 5 s to time out, so one or two rounds are late, and one seed in 15 exceeds the test's 16 s.
+- **A later attempt** waited only 0.25 s for a dial to a site that had been silent since a timeout. It saved 2 s on one seed, and 3 of 60 seeds still exceeded 16 s, against 1 of 25 without it, so it was not kept.
+  In each of them a peer first used a connection a round after the cut, and had seen no timeout itself. Its site would have to share that knowledge.
 - **Cost.** After one box of a site times out, the next request to another box of that site may need a handshake.
 - **Test.** `test_rounds_keep_their_period_while_the_two_fastest_sites_cannot_reach_each_other`.

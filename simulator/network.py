@@ -234,6 +234,7 @@ class NetworkInterface:
         """That of the certificate which new connections present."""
         self.wire_version: object = None
         self.greeting = b""
+        self.open_times: dict[int, float] = {}
         self.on_greeting: Callable[[int, bytes], None] = lambda peer_id, greeting: None
         self.handler: FrameHandler = _DiscardingHandler()
         self.connections: dict[VirtualConnection, None] = {}
@@ -278,6 +279,7 @@ class NetworkInterface:
         target = network.interfaces.get(peer_id)
         if target is None or (address and network.addresses.get(peer_id, address) != address):
             raise ConnectionRefusedError(f"nothing listens on {address}")
+        self.open_times[peer_id] = self.loop.time()
         return target
 
     async def connect(

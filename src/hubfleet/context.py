@@ -24,7 +24,10 @@ from hubfleet.transport.admission import Access
 from hubfleet.transport.keyring import Keyring, is_generation_accepted
 from hubfleet.transport.messenger import Messenger
 from hubfleet.transport.network import Network
+from hubfleet.transport.pacer import MIN_BYTES_PER_SECOND
 from hubfleet.transport.transfer_engine import TransferEngine
+
+MAX_DOWNLOAD_SECONDS = 42.0  # Of one model, under promise P4 at the default heartbeat interval.
 
 
 class RestartRequiredError(Exception):
@@ -85,6 +88,8 @@ class PeerContext:
         """The latest result of measure_memory_limit."""
         self.memory_shortage: str | None = None
         """Why this peer does not train or reduce with model_format. It still votes for what it can store."""
+        self.congested_sites: set[str] = set()
+        """Those that have measured that their link is thin. CongestionMonitor maintains it."""
         self.disk = disk
         self.write_failures = WriteFailures()
         self.rng = rng
@@ -112,6 +117,14 @@ class PeerContext:
     def member(self) -> Member:
         """This peer's entry, also before its enrolment and after its removal."""
         return self.ledger.roster.all_by_id.get(self.peer_id) or self._joining[self.peer_id]
+
+    @property
+    def downlink_bytes_per_second(self) -> float:
+        """The stated rate. In a congested site, it is at most the lowest rate that promise P4 covers."""
+        rate = self.member.downlink_bytes_per_second
+        if self.member.site not in self.congested_sites:
+            return rate
+        return min(rate, max(MIN_BYTES_PER_SECOND, self.ledger.record.body.model.size / MAX_DOWNLOAD_SECONDS))
 
     @property
     def is_enrolled(self) -> bool:

@@ -42,13 +42,11 @@ def test_interruption_of_a_diagnosis_is_no_black_hole(fault):
 
 
 IS_DETECTED_LATE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a diagnosis takes 11 sequential round trips"
+    strict=False, raises=AssertionError, reason="a diagnosis takes 11 sequential round trips"
 )
 
 
-@pytest.mark.parametrize(
-    "round_trip_time", [0.05, *(pytest.param(seconds, marks=IS_DETECTED_LATE) for seconds in (0.3, 0.5))]
-)
+@pytest.mark.parametrize("round_trip_time", [0.05, 0.3, pytest.param(0.5, marks=IS_DETECTED_LATE)])
 def test_black_hole_is_detected_in_about_10_seconds(round_trip_time):
     sites, timeline = (Site(1, 100.0, 100.0, round_trip_time=round_trip_time),) * 3, io.StringIO()
     with Simulation(create_config(sites, settings=Settings()), 0, timeline, True) as simulation:

@@ -8,11 +8,13 @@ import msgspec
 import pytest
 
 from hubfleet.ledger.roster import Precision, Settings
+from hubfleet.overlay.congestion import LEASE_SECONDS
 from hubfleet.transport.channel import Envelope
-from simulator import FleetConfig, Simulation, Site, Violation
+from simulator import FleetConfig, Simulation, Site
 from simulator.large_fleet import scale_flow_control
 from simulator.link_costs import HANDSHAKE_BYTES, patch_frame_costs
 from simulator.network import NetworkInterface
+from tests.simulation.test_controls import commit_change
 from tests.simulation.test_reconnection import charge_handshakes  # noqa: F401
 from tests.simulation.test_slow_site import measure_max_lag
 
@@ -148,7 +150,6 @@ def test_slow_majority_keeps_committing_while_its_neighbours_can_store_no_round(
         assert round_number + 2 <= simulation.history.latest_round <= round_number + 3
 
 
-@pytest.mark.xfail(raises=(AssertionError, Violation), reason="only a stated rate limits the handshakes")
 def test_site_with_an_unstated_thin_link_follows_short_rounds():
     settings = Settings(2.0, 2.0, precision=Precision.COMPACT)
     config = create_config(Site(4, 0.128, 0.128), (1, 3, 1), settings, 58_000)
@@ -156,12 +157,50 @@ def test_site_with_an_unstated_thin_link_follows_short_rounds():
         assert measure_max_lag(simulation, site, 80) <= 60
 
 
-@pytest.mark.xfail(
-    raises=(AssertionError, Violation), strict=False, reason="each peer of the site still dials for chunks"
-)
 def test_large_site_on_the_thinnest_link_returns_into_back_to_back_rounds():
     config = create_config(Site(13, 0.128, 0.128), (5, 5, 4), Settings(0.0, 180.0), 83_300)
     with run_fleet(config, 6201) as (simulation, site, others):
         interrupt_link(simulation, site, others, 29.4)
 
         assert measure_max_lag(simulation, site, 90) <= 60
+
+
+def list_congested_sites(simulation):
+    return [host.peer.components.context.congested_sites for host in simulation.hosts]
+
+
+def test_site_whose_link_fades_is_thin_for_every_peer_until_its_lease_ends():
+    config = create_config(Site(4, 100.0, 100.0), (2, 2, 2), Settings(2.0, 2.0), 20_000)
+    with run_fleet(config) as (simulation, site, _):
+        assert not any(list_congested_sites(simulation))
+        downlink = simulation.network.site_ports[0].downlink
+        downlink.set_rate(0.128)
+
+        assert measure_max_lag(simulation, site, 80) <= 60
+        assert all(sites == {site[0].site} for sites in list_congested_sites(simulation))
+
+        downlink.set_rate(100.0)
+        commit_change(simulation, settings=Settings(300.0, 30.0))
+        simulation.run_for(LEASE_SECONDS)
+        assert not any(list_congested_sites(simulation))
+
+
+def test_box_behind_a_slow_port_leaves_the_election_and_does_not_make_its_site_thin():
+    config = create_config(Site(3, 100.0, 100.0), (3, 3), Settings(2.0, 2.0), 20_000)
+    with run_fleet(replace(config, lan_mbit=1000.0)) as (simulation, (host, *_), _):
+        simulation.network.peer_ports[host.id].downlink.set_rate(0.05)
+        congestion = host.peer.components.links.congestion
+
+        simulation.run_until(congestion.is_bottleneck, 20, "the verdict")
+
+        assert host.loop.call_now(host.peer.components.elevator.is_site_slow)
+        simulation.run_for(10)
+        assert not any(list_congested_sites(simulation))
+
+
+def test_fleet_starts_although_handshakes_fill_the_unstated_link_of_a_large_site():
+    config = create_config(Site(13, 0.128, 0.128), (5, 5, 4), Settings(0.0, 180.0), 83_300)
+    with Simulation(replace(config, has_rates_in_roster=False), 1) as simulation:
+        simulation.start_all()
+
+        assert simulation.wait_for_round(1) < 120

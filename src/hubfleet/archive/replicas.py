@@ -99,7 +99,7 @@ class ArchiveReplicas:
         return get_time() - lag_time < heartbeat_count * self._context.heartbeat_interval
 
     def is_in_thin_site(self, peer_id: int) -> bool:
-        return has_thin_link(self._context.roster, peer_id) or self._has_lagged(peer_id, THIN_LINK_HEARTBEATS)
+        return has_thin_link(self._context, peer_id) or self._has_lagged(peer_id, THIN_LINK_HEARTBEATS)
 
     def crosses_thin_link(self, peer_id: int) -> bool:
         """Return whether a request to peer_id takes bandwidth that either site needs for its catch-up (promise P4)."""

@@ -144,6 +144,9 @@ class RoundDriver:
         own_id, election = self._context.peer_id, self._components.elevator.current
         if self._components.disseminator.is_lagging:
             return None  # Its throttled links delay the election's caches and the coordinator's heartbeats.
+        is_behind = not self._components.can_lead()  # It may have fallen behind since its election.
+        if is_behind and self._context.roster.slow_majority_site not in (None, self._context.member.site):
+            return None  # That site would commit at once, and not wait for the export that this peer lacks.
         successors = self._list_successors(lost) if lost else []
         is_faulty = own_id in self._context.faults.list_faulty_peers()
         if own_id in successors and not is_faulty and not self._components.elevator.is_site_slow():
@@ -155,7 +158,6 @@ class RoundDriver:
         # A new attempt needs a few cycles before its top rank means anything.
         rank = max(len(successors), election.attempt > 0) + hubs.index(own_id)
         is_interior = self._components.elevator.is_interior(election)  # It may not have the result yet.
-        is_behind = not self._components.can_lead()  # It may have fallen behind since its election.
         return rank + SLOW_SITE_RANK_OFFSET * (
             is_faulty or is_interior or is_behind or own_id not in self._context.roster.well_connected
         )

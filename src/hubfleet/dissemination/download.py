@@ -6,6 +6,8 @@ from collections.abc import Callable, Collection
 from contextlib import suppress
 from functools import partial
 
+import msgspec
+
 from hubfleet.context import PeerContext
 from hubfleet.dissemination.duplicates import ChunkRequest, DuplicatePolicy
 from hubfleet.dissemination.import_policy import ImportPolicy
@@ -50,9 +52,10 @@ class Download:
         self.is_catch_up = is_catch_up
         self.is_behind = is_behind
         """Whether this peer lacks the previous round. Unlike is_catch_up, it also applies to a candidate."""
-        self.policy = ImportPolicy(
-            context.roster, context.settings, context.member, target, is_catch_up, is_behind
+        member = msgspec.structs.replace(
+            context.member, downlink_mbit=context.downlink_bytes_per_second / 125_000
         )
+        self.policy = ImportPolicy(context.roster, context.settings, member, target, is_catch_up, is_behind)
         self.was_cut_off = False
         """Whether this peer heard no quorum at some time since the latest chunk arrived."""
         self.failing_sources: set[int] = set()

@@ -4,7 +4,7 @@ import asyncio
 import dataclasses
 import logging
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from functools import partial
 
 import msgspec
@@ -19,7 +19,7 @@ from hubfleet.ledger.record import Commit, Digest, EncodedRecord, RoundNumber
 from hubfleet.overlay.lazy_broadcast import LazyBroadcast
 from hubfleet.overlay.links import Links
 from hubfleet.runtime.buffers import Buffer, compute_digest
-from hubfleet.runtime.tasks import Signal
+from hubfleet.runtime.tasks import Signal, run_until_first
 from hubfleet.store.round_store import RoundStore
 from hubfleet.transport.channel import Channel, Message, RefusedError
 from hubfleet.transport.messenger import Reply
@@ -29,6 +29,7 @@ logger = logging.getLogger(__name__)
 MAX_CANDIDATE_COUNT = 4
 SITE_SOURCE_HEARTBEATS = 0.1
 CATCH_UP_HEARTBEATS = 0.25
+THIN_LINK_HEARTBEATS = 1.5  # A ledger waits in the queue of a thin link, behind the chunks of a model.
 PATCHED_OFFER_HEARTBEATS = 0.5  # Most rounds commit sooner, since the neighbours have the patch too.
 
 
@@ -150,11 +151,15 @@ class RecordExchange:
                     # A lag of one round is transient. With a larger lag, the whole site may need the same ledger.
                     is_far = max(self._latest_rounds.values()) > context.ledger.round + 1
                     key = context.ledger.record.hash
-                    has_waited = is_far and await self._wait_for_site_source(
-                        key, self._list_later_sources, CATCH_UP_HEARTBEATS
+                    is_thin = self._links.throttle.is_pulling_ledgers
+                    has_waited = (is_far or is_thin) and await self._wait_for_site_source(
+                        key,
+                        self._list_later_sources,
+                        THIN_LINK_HEARTBEATS if is_thin else CATCH_UP_HEARTBEATS,
                     )
                     if not has_waited:
-                        await self._fetch_ledger(self._choose_source(sources))
+                        source = self._choose_source(sources)
+                        await self._fetch_or_abandon(source, self._fetch_ledger(source))
                 elif self.template and self._patch:
                     self._apply_patch()
                 elif (record_hash := self._choose_hash()) and (sources := self._list_sources(record_hash)):
@@ -162,7 +167,8 @@ class RecordExchange:
                     if not await self._wait_for_site_source(
                         record_hash, list_sources, SITE_SOURCE_HEARTBEATS
                     ):
-                        await self._fetch_candidate(self._choose_source(sources), record_hash)
+                        source = self._choose_source(sources)
+                        await self._fetch_or_abandon(source, self._fetch_candidate(source, record_hash))
                 else:
                     await self.changed.wait()
             except (OSError, ValueError, RecursionError, msgspec.DecodeError) as error:
@@ -206,7 +212,9 @@ class RecordExchange:
         if self._awaited_hash == record_hash or is_done():
             return False
         self._awaited_hash = record_hash
-        rank = get_site_rank(context.roster, context.member, ledger.round + 1, ledger.record.live_peers)
+        # With a fixed rank, one link of a thin site remains its feed.
+        round_number = 0 if self._links.throttle.is_pulling_ledgers else ledger.round + 1
+        rank = get_site_rank(context.roster, context.member, round_number, ledger.record.live_peers)
         delay = heartbeat_count * context.heartbeat_interval * math.log2(1 + rank)
         await self.changed.wait_until(is_done, delay)
         return True
@@ -214,6 +222,20 @@ class RecordExchange:
     def _choose_source(self, sources: list[Channel]) -> Channel:
         in_site = [channel for channel in sources if self._context.is_in_site(channel.peer_id)]
         return self._context.rng.choice(in_site or sources)
+
+    async def _fetch_or_abandon(self, source: Channel, fetch: Coroutine[object, object, None]) -> None:
+        """Leave a late reply from another site once this site has a later ledger. Heartbeats wait for it."""
+        context = self._context
+
+        async def wait_for_site_ledger() -> None:
+            await asyncio.sleep(context.heartbeat_interval)
+            await self.changed.wait_until(
+                lambda: any(context.is_in_site(item.peer_id) for item in self._list_later_sources())
+            )
+
+        await (
+            fetch if context.is_in_site(source.peer_id) else run_until_first(fetch, wait_for_site_ledger())
+        )
 
     async def _fetch_candidate(self, source: Channel, record_hash: bytes) -> None:
         self._offered_hashes[source].remove(record_hash)
@@ -225,14 +247,18 @@ class RecordExchange:
 
     async def _fetch_ledger(self, source: Channel) -> None:
         context, ledger = self._context, self._context.ledger
-        end_link: Callable[[Channel], None] = self._report_conflict
+        end_link: Callable[[Channel], None] | None = self._report_conflict
         try:
             context.adopt(await self.transfer.fetch_ledger(source))
+            self._links.throttle.note_ledger_source(source)
         except OSError:
             end_link = Channel.close
             raise
+        except asyncio.CancelledError:
+            end_link = None
+            raise
         finally:
-            if context.ledger is ledger:
+            if end_link and context.ledger is ledger:
                 end_link(source)  # It announced a later round and did not deliver it.
         if self._is_fenced():  # After damage to the state file, the stored records may continue this ledger.
             await self.replay_stored_records()

@@ -468,11 +468,11 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
         member = self.by_id.get(peer_id)
         return member is not None and (
             member.hub_bytes_per_second < self._min_hub_bytes_per_second
-            or member.site == self._slow_majority_site
+            or member.site == self.slow_majority_site
         )
 
     @cached_property
-    def _slow_majority_site(self) -> str | None:
+    def slow_majority_site(self) -> str | None:
         """In a fleet of few sites it may have a hub, and is still the bottleneck after its outage."""
         sites = (site for site, peer_ids in self.by_site.items() if len(peer_ids) >= self.quorum_size)
         min_rate = self._site_rates[0] / HUB_RATE_MARGIN
@@ -483,7 +483,7 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
 
     def find_exporting_site(self, coordinator: int) -> str | None:
         """Return the slow majority site whose export a round of coordinator waits for. See Flag.EXPORTING."""
-        return self._slow_majority_site if self.has_slow_link(coordinator) else None
+        return self.slow_majority_site if self.has_slow_link(coordinator) else None
 
     @cached_property
     def link_deficits(self) -> dict[int, float]:

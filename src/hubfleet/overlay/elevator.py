@@ -137,7 +137,8 @@ class Elevator:
                 self._schedule_all_cycles()
 
     def _has_slow_link(self) -> bool:
-        return has_bit(self.get_penalized_peers(), self._context.peer_id) or self._has_slow_uplink()
+        is_penalized = has_bit(self.get_penalized_peers(), self._context.peer_id)
+        return is_penalized or self._has_slow_uplink() or self._links.congestion.is_bottleneck()
 
     def _iterate_neighbours(self) -> Iterator[Descriptor]:
         return (caches[max(caches)].sender for caches in self._caches.values() if caches)

@@ -7,8 +7,9 @@ authority: any peer that hears no quorum dials other sites too. See journal/cont
 from collections.abc import Sequence
 from itertools import chain, islice
 
+from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
-from hubfleet.ledger.roster import Member, Roster
+from hubfleet.ledger.roster import Roster
 
 GATEWAY_COUNT = 6
 MIN_GATEWAY_COUNT = 2
@@ -22,17 +23,18 @@ def count_gateways(roster: Roster, site_peer_ids: Sequence[int]) -> int:
     return min(len(site_peer_ids), GATEWAY_COUNT, max(MIN_GATEWAY_COUNT, count))
 
 
-def has_thin_link(roster: Roster, peer_id: int) -> bool:
-    """Return whether the stated rates of the site of peer_id are too low for a hub and for GATEWAY_COUNT gateways."""
-    member = roster.by_id.get(peer_id)
-    is_slow = member is not None and member.hub_bytes_per_second < GATEWAY_COUNT * GATEWAY_BYTES_PER_SECOND
-    return is_slow and roster.has_slow_link(peer_id)
+def has_thin_link(context: PeerContext, peer_id: int) -> bool:
+    """Return whether the site of peer_id is congested, or states too little for a hub and GATEWAY_COUNT gateways."""
+    if (member := context.roster.by_id.get(peer_id)) is None:
+        return False
+    is_slow = member.hub_bytes_per_second < GATEWAY_COUNT * GATEWAY_BYTES_PER_SECOND
+    return (is_slow and context.roster.has_slow_link(peer_id)) or member.site in context.congested_sites
 
 
-def crosses_thin_link(roster: Roster, member: Member, peer_id: int) -> bool:
-    """Return whether the path from member to peer_id leaves or enters a site with has_thin_link."""
-    is_thin = has_thin_link(roster, member.id) or has_thin_link(roster, peer_id)
-    return is_thin and peer_id not in roster.by_site.get(member.site, ())
+def crosses_thin_link(context: PeerContext, peer_id: int) -> bool:
+    """Return whether the path to peer_id leaves or enters a site with has_thin_link."""
+    is_thin = has_thin_link(context, context.peer_id) or has_thin_link(context, peer_id)
+    return is_thin and not context.is_in_site(peer_id)
 
 
 def select_gateways(roster: Roster, site_peer_ids: Sequence[int], live_peers: int) -> list[int]:

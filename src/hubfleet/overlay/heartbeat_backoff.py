@@ -53,9 +53,10 @@ class HeartbeatBackoff:
         interval = self._context.roster.settings.clamp_heartbeat_interval().heartbeat_interval
         return interval < min(handshake_seconds / SLOW_HANDSHAKE_HEARTBEATS, BACKOFF_INTERVALS[-1])
 
-    def _on_dial_ended(self, peer_id: int, seconds: float) -> None:
+    def _on_dial_ended(self, peer_id: int, seconds: float, has_stalled: bool) -> None:
         if not self._context.is_in_site(peer_id):
             self._links.start_backoff(seconds)
+            self._links.dial_backoff.note_dial(peer_id, seconds, has_stalled)
         monitored = self._handshake_seconds
         # While another monitor renews the longest interval, further handshakes would only fill the slow link.
         is_renewed = (

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from hubfleet.context import PeerContext
 from hubfleet.overlay.links import Links
 from hubfleet.runtime.tasks import Debouncer
-from hubfleet.transport.channel import Channel, Kind, Message, encode_header
+from hubfleet.transport.channel import Channel, Message, encode_notification
 
 
 class LazyBroadcast:
@@ -15,19 +15,19 @@ class LazyBroadcast:
         self._context = context
         self._links = links
         self._delay_heartbeats = delay_heartbeats
-        self._pending: dict[Channel, tuple[Message, bytes]] = {}
+        self._pending: dict[Channel, Message] = {}
         self._timer = Debouncer(self._flush)
         links.down_callbacks.append(self.skip_link)
 
     def send(self, message: Message, is_urgent: Callable[[Channel], bool]) -> None:
         """Send message now on the links for which is_urgent holds, and later on the others."""
-        context, header = self._context, encode_header(Kind.NOTIFICATION, 0, message)
+        context, header = self._context, encode_notification(message)
         was_idle, self._pending = not self._pending, {}
         for channel in self._links.channels:
             if is_urgent(channel):
                 channel.send(message, header)
             else:
-                self._pending[channel] = message, header
+                self._pending[channel] = message
         if was_idle and self._pending:
             # With jitter, one end of a link sends first, and the other end calls skip_link.
             self._timer.schedule(
@@ -43,5 +43,7 @@ class LazyBroadcast:
 
     def _flush(self) -> None:
         pending, self._pending = self._pending, {}
-        for channel, (message, header) in pending.items():
+        header = None
+        for channel, message in pending.items():
+            header = header or encode_notification(message)  # All links wait for the same message.
             channel.send(message, header)

@@ -11,6 +11,8 @@ from contextlib import suppress
 
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
+from hubfleet.overlay.congestion import CongestionMonitor
+from hubfleet.overlay.dial_backoff import DialBackoff
 from hubfleet.overlay.fallback_addresses import FallbackDialler
 from hubfleet.overlay.gateways import count_gateways, crosses_thin_link, has_thin_link, select_gateways
 from hubfleet.overlay.partition import PartitionGossip, PartitionMembership
@@ -25,13 +27,14 @@ from hubfleet.overlay.search import PeerSearch
 from hubfleet.overlay.throttle import KEEPALIVE_HEARTBEATS, LinkThrottle
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, get_time
-from hubfleet.transport.channel import Channel, Kind, Message, encode_header
+from hubfleet.transport.channel import Channel, Message, encode_notification
 from hubfleet.transport.messenger import Reply
 
 DIALLED_LINK_COUNT = 5  # With as many inbound links, the mean degree is 10.
 DIALLED_SITE_LINK_COUNT = 2
 INTERIOR_LINK_COUNT = 3  # What a peer that is no gateway dials, all in its site.
 REMOTE_DEGREE = 6  # A gateway with many inbound links dials fewer, which bounds its idle traffic.
+THIN_SITE_LINK_COUNT = 6  # What all gateways of a thin site dial, however many the stated rates select.
 ISOLATED_ROUND_COUNT = 2  # The liveness check of the first round after an isolation may precede it.
 REDRAW_HEARTBEATS = 60
 RESPONSE_HEARTBEATS = 0.25  # For the responses to a flood, which return on the links that it took.
@@ -64,6 +67,7 @@ class Links:
         """The links that continue after an Unlink, and so count as dialled by the end that accepted them."""
         self.up_callbacks: list[Callable[[Channel], None]] = []
         self.down_callbacks: list[Callable[[Channel], None]] = []
+        self.congestion = CongestionMonitor(context)
         self.throttle = LinkThrottle(context)
         self._context = context
         self._has_quorum_contact = has_quorum_contact
@@ -74,6 +78,7 @@ class Links:
         self._rendezvous = Rendezvous(context, self.has_quorum_contact)
         self._partition = PartitionMembership(context, self.broadcast)
         self._scan = ReachabilityScan(context, self._partition, self._dial_probed_member)
+        self.dial_backoff = DialBackoff(context)
         self._needs_test_dial = False
         """No counted dial to another site has succeeded since the latest isolation."""
         self._has_remote_dial_failed = False
@@ -93,7 +98,7 @@ class Links:
         context.messenger.subscribe(Unlink, self._on_unlink)
         context.messenger.serve(HasQuorumContact, self._serve_contact)
         context.messenger.black_holes.crosses_thin_link = self._crosses_thin_link
-        context.messenger.may_redial = self._may_redial
+        context.messenger.may_dial = self._may_request_dial
         context.messenger.close_callbacks.append(self._remove)
 
     def has_quorum_contact(self) -> bool:
@@ -103,7 +108,7 @@ class Links:
         return self.has_quorum_contact(), b""
 
     def _crosses_thin_link(self, peer_id: int) -> bool:
-        return crosses_thin_link(self._context.roster, self._context.member, peer_id)
+        return crosses_thin_link(self._context, peer_id) or self.dial_backoff.is_deferred(peer_id)
 
     def _is_dialling_thin_link(self) -> bool:
         return any(map(self._crosses_thin_link, self._dialling))
@@ -139,7 +144,7 @@ class Links:
         return self._isolated_round is not None and self._is_path_unverified()
 
     def broadcast(self, message: Message, skipped: Channel | None = None) -> None:
-        header = encode_header(Kind.NOTIFICATION, 0, message)
+        header = encode_notification(message)
         for channel in self.channels:
             if channel is not skipped:
                 channel.send(message, header)
@@ -178,9 +183,7 @@ class Links:
 
     async def _dial_probed_member(self, peer_id: int) -> None:
         """All the isolated sites find a thin site at the same time, and one link to it serves them all."""
-        if self._crosses_thin_link(peer_id) and not has_thin_link(
-            self._context.roster, self._context.peer_id
-        ):
+        if self._crosses_thin_link(peer_id) and not has_thin_link(self._context, self._context.peer_id):
             await self._changed.wait_until(
                 lambda: not self._is_dialling_thin_link(), self._context.settings.request_timeout
             )
@@ -240,7 +243,7 @@ class Links:
                 )
                 # If its gateway reaches it, a link to that gateway is enough.
                 is_reached = has_contact or (
-                    not has_thin_link(context.roster, context.peer_id) and peer_id not in route.far_hops
+                    not has_thin_link(context, context.peer_id) and peer_id not in route.far_hops
                 )
         if is_reached:
             self._retry_times[peer_id] = get_time()
@@ -259,10 +262,14 @@ class Links:
             return True
         return not is_redraw if has_bit(self._partition.members, peer_id) else self._scan.has_spare_rate()
 
-    def _may_redial(self, peer_id: int) -> bool:
+    def _may_request_dial(self, peer_id: int, has_failed: bool) -> bool:
         """The requests of a large isolated site leave it to the scan to find out when peer_id is reachable again."""
         context = self._context
-        is_limited = self._scan.is_running and len(context.site_peer_ids) > SITE_HANDSHAKE_COUNT
+        if self.dial_backoff.is_deferred(peer_id) and peer_id not in self.get_peer_ids():
+            return False
+        is_limited = (
+            has_failed and self._scan.is_running and len(context.site_peer_ids) > SITE_HANDSHAKE_COUNT
+        )
         is_reachable = has_bit(self._scan.known_members, peer_id) or peer_id in self.get_peer_ids()
         return not is_limited or is_reachable or context.is_in_site(peer_id)
 
@@ -311,7 +318,10 @@ class Links:
             is_needed = get_time() - self._request_time < REDRAW_HEARTBEATS * context.heartbeat_interval
             return {True: (INTERIOR_LINK_COUNT, INTERIOR_LINK_COUNT), False: (0, int(is_needed))}
         most = min(DIALLED_LINK_COUNT - min(DIALLED_SITE_LINK_COUNT, len(site) - 1), remote_peer_count)
-        site_count, least = DIALLED_LINK_COUNT - most, most
+        site_count = DIALLED_LINK_COUNT - most
+        if has_thin_link(context, context.peer_id):
+            most = min(most, math.ceil(THIN_SITE_LINK_COUNT / count_gateways(context.roster, site)))
+        least = most
         if remote_peer_count and self._scan.is_standby_gateway():
             # It keeps the links that its scan has found. One random dial shows whether they are the only path.
             is_testing = self._is_path_unverified() and not self._is_isolated()
@@ -341,13 +351,16 @@ class Links:
         )
 
     def _check_links(self) -> None:
-        """Close silent links, keep the others alive, and retire duplicate and surplus ones."""
+        """Close silent and outdated links, keep the others alive, and retire duplicate and surplus ones."""
         context, now = self._context, get_time()
         inbound = {channel.peer_id for channel, is_dialled in self.channels.items() if not is_dialled}
         for channel, is_dialled in list(self.channels.items()):
             if now - channel.alive_time > context.settings.failure_timeout:
                 channel.close()
                 context.messenger.close_silent_connections(channel.peer_id)
+            elif self.congestion.get_backlog_seconds(channel) > context.settings.failure_timeout:
+                channel.connection.reset()
+                channel.close()
             elif is_dialled and channel.peer_id in inbound and channel.peer_id < context.peer_id:
                 self.retire(channel)
             elif now - channel.sent_time > KEEPALIVE_HEARTBEATS * context.heartbeat_interval:
@@ -440,6 +453,7 @@ class Links:
         if is_resumed:
             self.resumed_channels.add(channel)
         self.channels[channel] = is_dialled
+        self.congestion.add_link(channel)
         self.throttle.add_link(channel)
         for callback in self.up_callbacks:
             callback(channel)
@@ -452,6 +466,7 @@ class Links:
     def _remove(self, channel: Channel) -> None:
         if self.channels.pop(channel, None) is not None:
             self.resumed_channels.discard(channel)
+            self.congestion.remove_link(channel)
             self.throttle.remove_link(channel)
             for callback in self.down_callbacks:
                 callback(channel)

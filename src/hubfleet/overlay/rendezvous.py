@@ -68,7 +68,7 @@ class Rendezvous:
     def _find_thin_route(self, target: int) -> ThinRoute | None:
         """Without quorum contact the ledger may name only lost hops, and the overlay has no route either."""
         context, roster = self._context, self._context.roster
-        thin_id = next((item for item in (context.peer_id, target) if has_thin_link(roster, item)), None)
+        thin_id = next((item for item in (context.peer_id, target) if has_thin_link(context, item)), None)
         if thin_id is None or context.is_in_site(target) or not context.is_dialable(target):
             return None
         site = roster.by_id[thin_id].site

@@ -13,9 +13,9 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from hubfleet.context import PeerContext
-from hubfleet.overlay.gateways import crosses_thin_link
+from hubfleet.overlay.gateways import crosses_thin_link, has_thin_link
 from hubfleet.runtime.tasks import get_time
-from hubfleet.transport.channel import Channel, Message
+from hubfleet.transport.channel import Channel, Message, encode_notification
 
 PACED_HEARTBEATS = 0.75  # Below 1, so that the heartbeats of an idle round pass at once.
 MUTED_HEARTBEATS = 30
@@ -43,10 +43,10 @@ class LinkDemand(Message, frozen=True):
 @dataclass
 class _LinkState:
     has_thin_rate: bool
-    """By the stated rates of either end's site."""
+    """By the stated or measured rates of either end's site."""
     sent: LinkDemand = field(default_factory=LinkDemand)
     received: LinkDemand = field(default_factory=LinkDemand)
-    held_headers: dict[type[Message], bytes] = field(default_factory=dict)
+    held_messages: dict[type[Message], Message] = field(default_factory=dict)
     send_times: dict[type[Message], float] = field(default_factory=dict)
 
     @property
@@ -79,10 +79,21 @@ class LinkThrottle:
         if channel and (state := self._states.get(channel)) and state.demand < Demand.IMMEDIATE:
             self._update_demand(channel, state)
 
+    @property
+    def is_pulling_ledgers(self) -> bool:
+        """Whether this peer follows by fetched ledgers over a thin link. Its feed is then their source."""
+        return self.has_lagged and has_thin_link(self._context, self._context.peer_id)
+
     def note_commit(self, channel: Channel) -> None:
         """Call this for the first announcement of each commit."""
         self._commit_time = get_time()
-        if self.has_lagged or self.is_feed_silent():
+        if self.is_pulling_ledgers and not self.is_feed_silent():
+            self._feed_time = get_time()
+        elif self.has_lagged or self.is_feed_silent():
+            self.note_heartbeat(channel)
+
+    def note_ledger_source(self, channel: Channel) -> None:
+        if self.is_pulling_ledgers:
             self.note_heartbeat(channel)
 
     def add_link(self, channel: Channel) -> None:
@@ -107,10 +118,14 @@ class LinkThrottle:
             self._update_demand(channel, state)
 
     def _has_thin_rate(self, channel: Channel) -> bool:
-        return crosses_thin_link(self._context.roster, self._context.member, channel.peer_id)
+        return crosses_thin_link(self._context, channel.peer_id)
 
     def is_feed_silent(self) -> bool:
-        return get_time() - self._feed_time > SILENT_FEED_HEARTBEATS * self._context.heartbeat_interval
+        """Ledgers arrive once per round at most, and after the queue of the link."""
+        context, seconds = self._context, get_time() - self._feed_time
+        if self.is_pulling_ledgers:
+            return seconds > 2 * context.settings.failure_timeout
+        return seconds > SILENT_FEED_HEARTBEATS * context.heartbeat_interval
 
     def _update_demand(self, channel: Channel, state: _LinkState) -> None:
         has_lagged = self.has_lagged
@@ -131,17 +146,17 @@ class LinkThrottle:
             state.received = message
             self._update_demand(channel, state)
 
-    def _hold_notification(self, channel: Channel, message_type: type[Message], header: bytes) -> bool:
+    def _hold_notification(self, channel: Channel, message: Message) -> bool:
         state = self._states[channel]
-        if state.demand == Demand.IMMEDIATE and not state.held_headers:
+        if state.demand == Demand.IMMEDIATE and not state.held_messages:
             return False
-        state.held_headers[message_type] = header
+        state.held_messages[type(message)] = message
         self._send_due_notifications(channel, state)
         return True
 
     def _send_due_notifications(self, channel: Channel, state: _LinkState) -> None:
         demand, now = state.demand, get_time()
-        for message_type in list(state.held_headers):
+        for message_type in list(state.held_messages):
             heartbeat_count = PACED_HEARTBEATS if demand == Demand.PACED else 0.0
             if demand == Demand.MUTED:
                 heartbeat_count = (
@@ -150,4 +165,4 @@ class LinkThrottle:
             seconds = now - state.send_times.get(message_type, -math.inf)
             if seconds >= heartbeat_count * self._context.heartbeat_interval:
                 state.send_times[message_type] = now
-                channel.send_frame(state.held_headers.pop(message_type))
+                channel.send_frame(encode_notification(state.held_messages.pop(message_type)))

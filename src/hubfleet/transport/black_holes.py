@@ -213,15 +213,14 @@ class BlackHoleDetector:
                     return False
 
         async def send_small_packets() -> bool:
-            for _ in range(round(1 / CONTROL_TIMEOUT_SHARE)):
-                await asyncio.sleep(interval)
-                if not await _is_answering(control, b"", interval):
+            paddings = [b""] * CONTROL_BURST_COUNT + [2 * PADDING] * CONTROL_BURST_COUNT
+            for padding in paddings:
+                # With GetLossCount, the probes take one request timeout, which includes their round trips.
+                end_time = get_time() + self._get_timeout() / (len(paddings) + 1)
+                is_answered = await _is_answering(control, padding, interval)
+                if not is_answered or (padding and self._count_losses(control.peer_id)):
                     return False
-            for _ in range(CONTROL_BURST_COUNT):
-                if not await _is_answering(control, 2 * PADDING, interval) or self._count_losses(
-                    control.peer_id
-                ):
-                    return False
+                await asyncio.sleep(end_time - get_time())
             loss_count, _ = await control.call(GetLossCount(), int, self._get_timeout())
             return loss_count == 0
 

@@ -1,6 +1,7 @@
 """Typed messages and requests on one connection.
 
 A frame's header is the MessagePack array [kind, request id, message type name, message].
+In place of a request id, a notification has its send time, in milliseconds on the sender's monotonic clock.
 """
 
 import asyncio
@@ -65,6 +66,10 @@ def encode_header(kind: Kind, request_id: int, message: object) -> bytes:
     return _encoder.encode((kind, request_id, type_name, message))
 
 
+def encode_notification(message: Message) -> bytes:
+    return encode_header(Kind.NOTIFICATION, round(1000 * get_time()), message)
+
+
 class TrafficCounters:
     sent_bytes = 0
     received_bytes = 0
@@ -99,8 +104,10 @@ class Channel:
         """When a padded probe last passed."""
         self.served_request_count = 0
         """Requests of the other end that are still being handled."""
-        self.hold_notification: Callable[[Channel, type[Message], bytes], bool] | None = None
-        """Receives the header of each coalescible notification. If it returns True, it decides when to send it."""
+        self.hold_notification: Callable[[Channel, Message], bool] | None = None
+        """Receives each coalescible notification. If it returns True, it decides when to send it."""
+        self.note_send_time: Callable[[Channel, float], None] | None = None
+        """Receives the send time of each notification that arrives, in seconds on the sender's clock."""
         self._counters = counters
         self._pending: dict[int, asyncio.Future[tuple[bytes, Buffer]]] = {}
         self._last_request_id = self._reply_count = 0
@@ -124,10 +131,9 @@ class Channel:
 
     def send(self, message: Message, header: bytes | None = None) -> None:
         """Send a notification. A broadcast passes its header, to encode it only once."""
-        header = header or encode_header(Kind.NOTIFICATION, 0, message)
         hold = self.hold_notification
-        if not (hold and message.is_coalescible and hold(self, type(message), header)):
-            self.send_frame(header)
+        if not (hold and message.is_coalescible and hold(self, message)):
+            self.send_frame(header or encode_notification(message))
 
     def send_keepalive(self) -> None:
         self.send_frame(encode_header(Kind.KEEPALIVE, 0, None))

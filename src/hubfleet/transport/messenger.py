@@ -106,12 +106,13 @@ class Messenger:
         """Returns the peers to which an outbound-only site keeps connections."""
         self.find_thin_route: Callable[[int], ThinRoute | None] = lambda target: None
         """Returns None unless a dial to target would cross a thin link."""
-        self.on_dial_ended: Callable[[int, float], None] = lambda peer_id, seconds: None
-        """Receives the duration of each open_channel call that succeeds or times out."""
+        self.on_dial_ended: Callable[[int, float, bool], None] = lambda peer_id, seconds, has_stalled: None
+        """Receives the duration of each open_channel call that succeeds or times out, and whether its TCP connection
+        opened and the handshake then timed out."""
         self.check_dial_rate: Callable[[], None] = lambda: None
         """Called for each open_channel, which it can fail with ConnectionError."""
-        self.may_redial: Callable[[int], bool] = lambda peer_id: True
-        """Returns whether a request may dial a peer whose latest dial has failed."""
+        self.may_dial: Callable[[int, bool], bool] = lambda peer_id, has_failed: True
+        """Returns whether a request may dial a peer. has_failed is the outcome of the latest dial to it."""
         self.accepts_unknown_sender: Callable[[Channel, str], bool] = lambda channel, type_name: False
         """Returns whether a message of type_name is handled although the roster lacks the peer of channel."""
         self.close_callbacks: list[Callable[[Channel], None]] = []
@@ -257,6 +258,8 @@ class Messenger:
             channel.close()
             return
         if is_notification:
+            if channel.note_send_time:
+                channel.note_send_time(channel, envelope.request_id / 1000)
             if not self.admission.admit_message(channel):
                 channel.close()  # The protocols recover from a lost connection, but not from a gap in one.
             elif self.black_holes.may_deliver(channel) or isinstance(message, (Denied, VerifyConnections)):
@@ -328,9 +331,10 @@ class Messenger:
         try:
             channel = await self.black_holes.open_channel(peer_id)
         except TimeoutError:
-            self.on_dial_ended(peer_id, get_time() - start_time)
+            has_stalled = self._network.open_times.get(peer_id, -math.inf) >= start_time
+            self.on_dial_ended(peer_id, get_time() - start_time, has_stalled)
             raise
-        self.on_dial_ended(peer_id, get_time() - start_time)
+        self.on_dial_ended(peer_id, get_time() - start_time, False)
         return channel
 
     async def probe_handshake(self, peer_id: int, address: str = "") -> None:
@@ -432,7 +436,10 @@ class Messenger:
         if not self._directory.is_dialable(peer_id):
             with suppress(ConnectionError, TimeoutError):
                 return await self._call_directly(peer_id, request, response_type, payload, extra_timeout)
-        elif not may_forward or (not avoids_thin_dials and await self._can_call_directly(peer_id)):
+        elif not may_forward or (
+            not avoids_thin_dials
+            and (await self._can_call_directly(peer_id) or await self._finish_handshake(peer_id))
+        ):
             return await self._call_directly(peer_id, request, response_type, payload, extra_timeout)
         if self._directory.get_address(peer_id) is None:
             raise ConnectionError(f"peer {peer_id} is not enrolled")
@@ -500,9 +507,9 @@ class Messenger:
 
     async def _dial(self, peer_id: int) -> Channel | None:
         try:
-            if peer_id in self._failed_dials and not self.may_redial(peer_id):
+            if not self.may_dial(peer_id, peer_id in self._failed_dials):
                 await asyncio.sleep(self.request_timeout / 10)  # Bounds the rate of the caller's retries.
-                if not self.may_redial(peer_id):
+                if not self.may_dial(peer_id, peer_id in self._failed_dials):
                     return None
             channel = self._pool[peer_id] = await self.open_channel(peer_id)
         except OSError:
@@ -526,6 +533,14 @@ class Messenger:
 
     async def _can_call_directly(self, peer_id: int) -> bool:
         return await self._is_reachable(peer_id) or self._find_fallback_link(peer_id) is not None
+
+    async def _finish_handshake(self, peer_id: int) -> bool:
+        """Wait for a first dial whose TCP connection is open: the hops of a detour would dial on the same full link."""
+        if peer_id in self._dials and peer_id not in self._unreachable:
+            dial, start_time = self._dials[peer_id]
+            if self._network.open_times.get(peer_id, -math.inf) >= start_time:
+                return await asyncio.shield(dial) is not None
+        return False
 
     def _needs_thin_dial(self, peer_id: int) -> bool:
         has_connection = peer_id in self._dials or self._find_pooled(peer_id)

@@ -77,6 +77,8 @@ class Network(Protocol):
     """Each end of a new connection sends it first, whatever the wire version of the other."""
     on_greeting: Callable[[int, bytes], None]
     """Receives the id and the greeting of the other end."""
+    open_times: dict[int, float]
+    """When a dial to each peer last opened its TCP connection, whatever became of the handshake."""
 
     async def listen(self, handler: FrameHandler) -> None:
         """Start accepting connections. Called once, before any connect."""

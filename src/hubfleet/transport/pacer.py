@@ -99,6 +99,10 @@ class Pacer:
         self._in_flight_counts[priority] -= 1
         self._changed.notify()
 
+    def limit_window(self, bytes_per_second: float) -> None:
+        """Restart from a window that a link of that rate carries in CONGESTED_DELAY. Prompt replies widen it."""
+        self.window_bytes = min(self.window_bytes, bytes_per_second * CONGESTED_DELAY)
+
     def note_round_trip(self, seconds: float) -> None:
         self._min_round_trip_seconds = min(self._min_round_trip_seconds, seconds)
 

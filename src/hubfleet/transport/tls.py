@@ -75,6 +75,7 @@ class TlsNetwork:
         self.on_accept: Callable[[Connection], object] = lambda connection: None
         """Called for each inbound connection before its first frame, which may never arrive."""
         self.greeting = b""
+        self.open_times: dict[int, float] = {}
         self.on_greeting: Callable[[int, bytes], None] = lambda peer_id, greeting: None
         self._listen_address = listen_address
         self._credential_paths = ca_path, certificate_path, key_path
@@ -146,6 +147,8 @@ class TlsNetwork:
             await self._dial_address(address, has_small_packets),
             do_handshake_on_connect=False,
         )
+        if peer_id is not None and not retained:
+            self.open_times[peer_id] = self._loop.time()
         try:
             identity = await self._authenticate(tls_socket)
             if peer_id not in (None, identity.peer_id):

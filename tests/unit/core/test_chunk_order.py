@@ -17,6 +17,7 @@ def test_hub_is_asked_first_for_the_chunks_of_its_shard_that_no_other_source_has
     monkeypatch.setattr(download.Download, "_start_request", start_request := Mock())
     roster = create_roster(1, 1, 1, 1)
     context = Mock(roster=roster, settings=roster.settings, member=roster.by_id[3], peer_id=3)
+    context.downlink_bytes_per_second = context.member.downlink_bytes_per_second
     context.ledger.round = 0
     context.rng, context.messenger = random.Random(0), SimpleNamespace(is_sending_to=lambda peer_id: False)
     delta = ModelManifest.from_chunk_digests(

@@ -24,6 +24,7 @@ def create_download(target, read_model):
     """read_model stands for each call to a source, which are all in other sites."""
     roster = create_roster(1, 1, 1)
     context = Mock(roster=roster, settings=roster.settings, member=roster.members[0], peer_id=0)
+    context.downlink_bytes_per_second = context.member.downlink_bytes_per_second
     context.ledger.round, context.rng, context.tasks.spawn = 1, random.Random(0), asyncio.create_task
     context.is_in_site.return_value = context.messenger.is_sending_to.return_value = False
     context.messenger.call = lambda source, request, response_type, **options: read_model(request)

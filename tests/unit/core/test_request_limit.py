@@ -25,6 +25,7 @@ def test_committed_round_gets_a_third_request_behind_an_upload(
     monkeypatch.setattr(DuplicatePolicy, "is_measured", lambda policy, source: True)
     roster = create_roster(1, 1)
     context = Mock(roster=roster, settings=roster.settings, member=roster.by_id[1], peer_id=1)
+    context.downlink_bytes_per_second = context.member.downlink_bytes_per_second
     context.ledger.round, context.rng = int(is_committed), random.Random(0)
     context.messenger.is_sending_to.return_value = is_uploading
     context.transfer_engine.get_downlink.return_value = Pacer(initial_window_bytes=1)
