@@ -45,6 +45,13 @@ class UnchangedRounds(msgspec.Struct, frozen=True, array_like=True, dict=True):
         start_round = round_number + 1
         return (decode_bitmap(self.bitmap[start_round >> 3 :]) >> (start_round & 7)).bit_count()
 
+    def count_until(self, round_number: int) -> int:
+        return self.count_after(0) - self.count_after(round_number)
+
+    def find_successor(self, round_number: int, digest: bytes) -> Self | None:
+        """Return the set with the digest that the later round_number states, if it adds at most that round."""
+        return next((item for item in (self, self.add(round_number, ())) if item.digest == digest), None)
+
     def find_first_kept_round(self, keep_rounds: int, latest_round: int) -> int:
         """Return the oldest of the last keep_rounds rounds that are not listed. Round 0 has no trained model."""
 

@@ -1,14 +1,19 @@
 """Adapts a Flower NumPyClient to the Trainer protocol. It does not import Flower."""
 
+import logging
+import math
 import numbers
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import Any, Protocol
 
+from hubfleet.aggregation.manifest import MAX_METRIC_COUNT
 from hubfleet.errors import ConfigurationError
 from hubfleet.model.header import Array
-from hubfleet.training.fitting import convert_count, suppress_evaluation_error
-from hubfleet.training.metric_names import TRAINING_PREFIX, assign_unique_names
+from hubfleet.training.fitting import RoundFailedError, convert_count, suppress_evaluation_error
+from hubfleet.training.metric_names import TRAINING_PREFIX, assign_unique_names, convert_name
 from hubfleet.training.trainer import FitContext, FitResult, Weights
+
+_logger = logging.getLogger(__name__)
 
 
 class NumPyClient(Protocol):
@@ -26,7 +31,10 @@ class NumPyClient(Protocol):
 
 
 class FlowerTrainer:
-    """Calls the client as Flower's server does: model R goes to evaluate of round R, then to fit of round R + 1."""
+    """Calls the client as Flower's server does: model R goes to evaluate of round R, then to fit of round R + 1.
+
+    R is the result of count_trained_rounds.
+    """
 
     def __init__(
         self,
@@ -69,15 +77,17 @@ class FlowerTrainer:
                 f"tensor {min(mismatched_names)!r} is in only one of the fleet's model and the client's names"
             )
         parameters = [weights[name] for name in names]
-        config = {**self._config, **context.config, "server_round": context.base_round + 1}
+        trained_round_count = count_trained_rounds(context)
+        config = {**self._config, **context.config, "server_round": trained_round_count + 1}
         metrics: dict[str, Any] = {}
         evaluated_count = 0
-        if context.base_round > 0:  # As in Flower, no client evaluates the initial model.
+        if trained_round_count > 0:  # As in Flower, no client evaluates the initial model.
             with suppress_evaluation_error(context):
                 metrics, evaluated_count = self._evaluate(
-                    parameters, config | {"server_round": context.base_round}
+                    parameters, config | {"server_round": trained_round_count}
                 )
         metric_sample_counts = dict.fromkeys(metrics, evaluated_count)
+        evaluation_names = set(metrics)
         trained, sample_count, training_metrics = self._client.fit(parameters, config)
         if sample_count == 0:
             return None
@@ -86,10 +96,13 @@ class FlowerTrainer:
         }
         for name, unique_name in assign_unique_names(preferred_names, metrics).items():
             metrics[unique_name], metric_sample_counts[unique_name] = training_metrics[name], sample_count
-        numeric_metrics = {
-            name: float(value) for name, value in metrics.items() if isinstance(value, numbers.Real)
-        }
-        return FitResult(_assign_names(names, trained), sample_count, numeric_metrics, metric_sample_counts)
+        selected = _select_metrics(metrics, evaluation_names)
+        return FitResult(
+            _assign_names(names, trained),
+            sample_count,
+            {convert_name(name): float(metrics[name]) for name in selected},
+            {convert_name(name): metric_sample_counts[name] for name in selected},
+        )
 
     def _evaluate(self, parameters: list[Array], config: dict[str, Any]) -> tuple[dict[str, Any], int]:
         """Return the metrics and their sample count, which is 0 for the inherited evaluate."""
@@ -104,6 +117,28 @@ class FlowerTrainer:
 
     def _get_names(self, tensor_count: int) -> list[str]:
         return self._names or list_default_names(tensor_count)
+
+
+def count_trained_rounds(context: FitContext) -> int:
+    """Return the Flower round that has ended with the base round. Flower has no rounds without training."""
+    if context.unchanged_round_count is None:
+        raise RoundFailedError(f"this peer has not fetched the records before round {context.base_round} yet")
+    return context.base_round - context.unchanged_round_count
+
+
+def _select_metrics(metrics: Mapping[str, Any], evaluation_names: Collection[str]) -> list[str]:
+    """Return the names that an update can have: loss, then those of the smaller group, in the client's order."""
+    names = [name for name, item in metrics.items() if isinstance(item, numbers.Real) and math.isfinite(item)]
+    is_evaluation_larger = 2 * len(evaluation_names) > len(metrics)
+    names.sort(key=lambda name: (name != "loss", (name in evaluation_names) == is_evaluation_larger))
+    if omitted := names[MAX_METRIC_COUNT:]:
+        _logger.warning(
+            "an update can have %d metrics, so %r and %d more are omitted",
+            MAX_METRIC_COUNT,
+            omitted[0],
+            len(omitted) - 1,
+        )
+    return names[:MAX_METRIC_COUNT]
 
 
 def list_default_names(tensor_count: int) -> list[str]:

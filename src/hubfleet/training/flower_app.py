@@ -11,6 +11,7 @@ import pkgutil
 import time
 import tomllib
 import traceback
+import zlib
 from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Any
@@ -32,7 +33,7 @@ from hubfleet.errors import ConfigurationError
 from hubfleet.model.header import Array, parse_header
 from hubfleet.model.layout import Layout
 from hubfleet.training.fitting import RoundFailedError, describe_error
-from hubfleet.training.flower import FlowerTrainer, list_default_names
+from hubfleet.training.flower import FlowerTrainer, count_trained_rounds, list_default_names
 from hubfleet.training.flower_schedule import (
     MessageTemplate,
     Schedule,
@@ -95,14 +96,15 @@ class FlowerAppTrainer:
     def _prepare_round(self, context: FitContext) -> None:
         run_config, client = self._default_config | dict(context.config), self._client
         client.set_context(context, run_config)
+        first_round = context.base_round - (context.unchanged_round_count or 0)
         get_parameters = functools.cache(self._find_parameters)
-        request = dataclasses.replace(self._request, first_round=context.base_round)
+        request = dataclasses.replace(self._request, first_round=first_round)
         if request.probed_rounds is None or repr(request.run_config) != repr(
             run_config
         ):  # 1 equals 1.0 and True.
-            request = ServerRequest(request.server_spec, run_config, None, context.base_round)
+            request = ServerRequest(request.server_spec, run_config, None, first_round)
             request = dataclasses.replace(request, probed_rounds=run_server_process(request, get_parameters))
-        elif {context.base_round, context.base_round + 1} <= client.schedule.rounds.keys():
+        elif {first_round, first_round + 1} <= client.schedule.rounds.keys():
             return
         client.set_schedule(run_server_process(request, get_parameters))
         self._request = request
@@ -111,10 +113,11 @@ class FlowerAppTrainer:
         return FlowerTrainer(self._client, names=self._client.names).get_initial_weights()
 
     def fit(self, weights: Weights, context: FitContext) -> FitResult | None:
+        round_number = count_trained_rounds(context) + 1
         self._prepare_round(context)
         self._client.check_names(weights)
         self._client.schedule.initial_arrays = None  # Frees a copy of the model.
-        if error := self._client.schedule.rounds[context.base_round + 1].error:
+        if error := self._client.schedule.rounds[round_number].error:
             raise RoundFailedError(f"the serverapp fails: {error}")
         return FlowerTrainer(self._client, names=self._client.names).fit(weights, context)
 
@@ -191,9 +194,15 @@ def _convert_weight(name: str, weight: Any) -> int:
     return int(weight)
 
 
+def _compute_checksum(array: Array) -> int:
+    return zlib.crc32(array.reshape(-1).view(np.uint8).data)
+
+
 class _MessageClient(_AppClient):
     _reply_names: list[str] | None = None
     """Of the latest reply to train. After round 1, Flower's messages have only these arrays, in this order."""
+    _omitted_checksums: Mapping[str, int] = {}
+    """Of the other arrays. They differ only after `model set`, which the client must then receive whole."""
 
     def set_schedule(self, schedule: Schedule) -> None:
         if not schedule.initial_arrays:
@@ -209,6 +218,8 @@ class _MessageClient(_AppClient):
         self, template: MessageTemplate, weights: Weights
     ) -> tuple[flower.RecordDict, int, dict[str, Any]]:
         """Return the reply, its sample count and its other metrics."""
+        if any(_compute_checksum(weights[name]) != item for name, item in self._omitted_checksums.items()):
+            self._reply_names = None
         arrays = {name: flower.Array(weights[name]) for name in self._reply_names or weights}
         reply = self._send_model(template, flower.ArrayRecord(arrays))
         metrics = {name: value for record in reply.metric_records.values() for name, value in record.items()}
@@ -231,6 +242,7 @@ class _MessageClient(_AppClient):
         if names := set(arrays) - set(weights):
             raise RoundFailedError(f"tensor {min(names)!r} of the reply is not in the fleet's model")
         self._reply_names = list(arrays)
+        self._omitted_checksums = {name: _compute_checksum(weights[name]) for name in weights.keys() - arrays}
         base = [weights[name] for name in arrays]
         trained = clip_update(arrays.to_numpy_ndarrays(), base, self.schedule.clipping_norm)
         return list((weights | dict(zip(arrays, trained, strict=True))).values()), sample_count, metrics

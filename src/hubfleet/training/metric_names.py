@@ -26,6 +26,12 @@ def assign_unique_names(
     return names
 
 
+def convert_name(name: object) -> str:
+    """Return a name that an update can have."""
+    text = str(name)
+    return _shorten_name(text if text.isprintable() else text.encode("unicode_escape").decode())
+
+
 def _shorten_name(name: str) -> str:
     """Replace the end of a name that exceeds MAX_METRIC_NAME_LENGTH with a checksum of the whole name."""
     if len(name) <= MAX_METRIC_NAME_LENGTH:

@@ -65,8 +65,8 @@ class TrainingRunner:
             )
 
     def _create_context(self, base_round: int) -> FitContext:
-        config = self._peer.get_config(base_round)
-        return FitContext(base_round, self._name, self._site, config, *self._peer.get_partition())
+        config, count = self._peer.get_config(base_round), self._peer.count_unchanged_rounds(base_round)
+        return FitContext(base_round, self._name, self._site, config, *self._peer.get_partition(), count)
 
     def _find_start_context(self) -> FitContext | None:
         round_number = self._peer.get_status().round

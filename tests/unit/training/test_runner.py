@@ -66,6 +66,9 @@ class FakePeer:
     def get_config(self, base_round):
         return {}
 
+    def count_unchanged_rounds(self, base_round):
+        return 0
+
     def get_partition(self):
         return 0, 1
 
