@@ -185,6 +185,8 @@ def iterate_results(fleet: OperatedFleet, arguments: argparse.Namespace) -> Iter
     yield "members add", measure_command(fleet, command)
     genesis_size = (fleet.get_peer_directory("new") / "genesis.msgpack").stat().st_size
     yield "new_member", measure_start(fleet, ["new"], arguments.rounds) | {"genesis_kb": genesis_size / 1e3}
+    fleet.kill_all()
+    yield "second_start", measure_start(fleet, fleet.names, arguments.rounds)
 
 
 def run_benchmark(arguments: argparse.Namespace, directory: Path) -> dict[str, Any]:
@@ -214,7 +216,7 @@ def main() -> None:
     parser.add_argument("--changes", type=int, default=10_000)
     parser.add_argument("--keep-rounds", type=int, default=0)
     parser.add_argument(
-        "--seconds", type=float, default=24.0, help="of each measurement of the running fleet"
+        "--seconds", type=float, default=64.0, help="of each measurement of the running fleet"
     )
     parser.add_argument("--log-directory", type=Path, help="keep the peers' logs in this directory")
     arguments = parser.parse_args()
