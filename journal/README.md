@@ -237,6 +237,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A transient read error removed intact rounds for good](transient-read-errors.md)
 - [A verification read the page cache](verification-read-page-cache.md)
 - [A voted model that stayed unreadable stalled a bare quorum](unreadable-voted-model.md)
+- [Fleets with the documented memory and disk](capped-memory-and-disk.md)
 - [In `compact`, a damaged archive copy of an older round fenced the peer](damaged-checkpoint-fenced.md)
 - [In `compact`, a peer filled its voting space with its own deltas](chain-filled-the-voting-space.md)
 - [The origin of a quorum read that cannot catch up](quorum-read-origin-that-lags.md)
@@ -580,6 +581,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Misleading output of `status`, `sites` and `members`, and a counter that fell](misleading-command-output.md)
 - [No ping found a starved hub or relay](starved-peers.md)
 - [One flipped bit stalled a round of a bare quorum](changed-parent-in-a-bare-quorum.md)
+- [Peers and commands after 100,000 rounds and 10,000 changes](long-history.md)
 - [Release 0.5.0 on separate machines](streaming-on-4000-peers.md)
 - [Runs of chunks in a small model](runs-of-chunks.md)
 - [Storing a round as a delta beside a checkpoint](checkpoints.md)

@@ -6,4 +6,4 @@
 - **Failed attempt.** A replica that was still syncing answered `PENDING`, which looked like a loss, so a restart caused a check of everything. It now answers that it cannot tell.
 - **Rejected.** Waiting for a second bad result: the sampled rounds of a wiped disk are repaired in between, so the rest would follow only sample by sample. `syncfs`: it waits for every other writer of the file system, and names no file.
 - **Cost.** Single files that vanish while their peer is off are found within one rotation instead of one check: 9 hours for 71,000 rounds at the default period. The scrub needs up to 7 days for damage anyway. A box of the 4,000-peer fleet holds 130 rounds a year, and checks them all as before.
-- **Tests.** `tests/simulation/test_archive_checks.py`.
+- **Tests.** `tests/simulation/test_archive_checks.py` and `tests/unit/core/test_check_schedule.py`.

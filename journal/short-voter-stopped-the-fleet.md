@@ -6,4 +6,4 @@
 - **Rejected.** A buffer that maps a file: it counts against `ulimit -v`. Voting without the model breaks S3.
 - **Elsewhere.** Serving, verifying and archiving a stored model already work in constant memory.
 - **Cost.** One request at a time, so a model of 80 MB takes 77 round trips. A failed attempt starts again at the first chunk.
-- **Test.** `test_rollback_commits_after_the_loss_of_a_peer_during_a_vote` with one buffer, which was an expected failure.
+- **Test.** `test_rollback_commits_after_the_loss_of_a_peer_during_a_vote` with one buffer, which was an expected failure. The independent test on real processes now passes with room for one model.
