@@ -26,6 +26,7 @@
 
 - A peer waited for a record from another site, behind 40 handshakes, long after its neighbours had the commit. It ignored the next round's heartbeats meanwhile, and counted as isolated.
   A reply that is a heartbeat late is now abandoned once the site has a later ledger. `test_site_on_a_slow_link_catches_up_after_an_outage` shows it.
+  A first version ran the fetch in a new task, by whose start its link could be gone, and the peer crashed (random seed 77003). `test_record_fetch.py` covers that.
 - A fast box that lacked the last rounds could coordinate for a [slow majority](slow-majority.md), whose rounds then did not wait for their export. It now leaves the turn to that site; a later rank was not enough.
   `test_slow_majority_keeps_committing_while_its_neighbours_can_store_no_round` shows it.
 - After 2 s, a request whose handshake was merely slow went through other peers, and each of them dialled the same target. It now waits for a first dial whose TCP connection is open. The first of these tests shows it with 64 peers, by a margin of one second; a request to a frozen peer takes its detour 3 s later.

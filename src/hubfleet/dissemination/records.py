@@ -19,7 +19,7 @@ from hubfleet.ledger.record import Commit, Digest, EncodedRecord, RoundNumber
 from hubfleet.overlay.lazy_broadcast import LazyBroadcast
 from hubfleet.overlay.links import Links
 from hubfleet.runtime.buffers import Buffer, compute_digest
-from hubfleet.runtime.tasks import Signal, run_until_first
+from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.store.round_store import RoundStore
 from hubfleet.transport.channel import Channel, Message, RefusedError
 from hubfleet.transport.messenger import Reply
@@ -224,18 +224,25 @@ class RecordExchange:
         return self._context.rng.choice(in_site or sources)
 
     async def _fetch_or_abandon(self, source: Channel, fetch: Coroutine[object, object, None]) -> None:
-        """Leave a late reply from another site once this site has a later ledger. Heartbeats wait for it."""
+        """Raise TimeoutError if another site is late and this site has a later ledger, for which heartbeats wait."""
         context = self._context
 
-        async def wait_for_site_ledger() -> None:
+        async def abandon_fetch(timeout: asyncio.Timeout) -> None:
             await asyncio.sleep(context.heartbeat_interval)
             await self.changed.wait_until(
                 lambda: any(context.is_in_site(item.peer_id) for item in self._list_later_sources())
             )
+            timeout.reschedule(get_time())
 
-        await (
-            fetch if context.is_in_site(source.peer_id) else run_until_first(fetch, wait_for_site_ledger())
-        )
+        if context.is_in_site(source.peer_id):
+            return await fetch
+        # fetch runs in this task: a new one would start later, when source may no longer be a link.
+        async with asyncio.timeout(None) as timeout:
+            monitor = context.tasks.spawn(abandon_fetch(timeout))
+            try:
+                await fetch
+            finally:
+                monitor.cancel()
 
     async def _fetch_candidate(self, source: Channel, record_hash: bytes) -> None:
         self._offered_hashes[source].remove(record_hash)
