@@ -165,6 +165,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A linked peer that could not dial got no model](linked-peer-cannot-dial.md)
 - [A member with a wrong address counted itself as dialable](own-wrong-address-passed-the-check.md)
 - [A nearly finished copy was abandoned for a backup that only looked fast](resumed-backup-looked-fast.md)
+- [A removed box filled its site's link with handshakes](removed-box-filled-a-thin-link.md)
 - [A second replacement inherited the address from before the first](second-replacement-with-a-former-address.md)
 - [A short outage multiplied a slow site's uploads](outage-multiplied-uploads.md)
 - [A short pause of a relay made a slow site upload up to three vectors](paused-relay-tripled-an-upload.md)

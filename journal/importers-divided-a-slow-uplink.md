@@ -18,6 +18,9 @@
 | 2000000086 | 60 s | 60 s | 12 s |
 | 2000000108 | 54 s | 59 s | 42 s |
 
+**A regression of that fix,** found by CI. In `failover/H2-fastest-sites-cut-others-slow`, a fast site must take a candidate delta from slow ones, and its later ranks waited so long that 3 to 8 updates were a round late.
+The longer delay now applies only to a committed or proposed round, or to a slow majority.
+
 **Cost.** If only slow sources exist and the importer runs but has no path to them, the next rank takes over after up to 15 s instead of about 2 s. More fleets wait for the export of a round.
 
 **Tests.** Seeds 2000000120 and 2000000178 of tests/simulation/test_deadline_sweep.py.

@@ -8,7 +8,7 @@ from simulator.deadlines.fleets import draw_config, get_model_bytes
 from simulator.deadlines.runner import run_deadline_seed
 
 FIRST_SEED = 2_000_000_000
-REGRESSION_OFFSETS = (120, 147, 178, 235)
+REGRESSION_OFFSETS = (25, 120, 147, 178, 235)
 """Each has failed once. See journal/sweep-of-deadlines.md."""
 
 

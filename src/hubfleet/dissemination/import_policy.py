@@ -115,9 +115,13 @@ def _iterate_parents(roster: Roster, roots: Sequence[Member], order: Sequence[Me
         yield members[parent_index]
 
 
+def _find_slow_majority(roster: Roster) -> str | None:
+    return roster.find_exporting_site(max(roster.by_site.values(), key=len)[0])
+
+
 def _find_shared_exporter(roster: Roster, member: Member) -> str | None:
     """Return the slow majority site, if several other sites import from it and member is in one of them."""
-    site = roster.find_exporting_site(max(roster.by_site.values(), key=len)[0])
+    site = _find_slow_majority(roster)
     return site if site != member.site and len(roster.by_site) > 2 else None
 
 
@@ -184,6 +188,8 @@ class ImportPolicy:
         """Since when this peer has waited for its next chunk from another site."""
         self._chunk_seconds: deque[float] = deque(maxlen=2)
         """Its latest such waits. Two concurrent requests can end together."""
+        self._is_candidate = target.model is None
+        self._majority_peers = roster.by_site.get(_find_slow_majority(roster) or "", ())
         self._export_site = None if member.id in hubs else _find_shared_exporter(roster, member)
         self._export_order = (
             _order_exported_chunks(roster, member, target, self._export_site) if self._export_site else []
@@ -192,6 +198,8 @@ class ImportPolicy:
 
     def _compute_step_seconds(self, source: int) -> float:
         """Return step_seconds for an import from source. The other sites share a slow uplink."""
+        if self._is_candidate and source not in self._majority_peers:
+            return self.step_seconds  # Its fast hubs have failed this site, and the commit may wait for it.
         site_count = (
             min(len(self._roster.by_site), IMPORT_FAN_OUT) if self._roster.has_slow_link(source) else 1
         )
@@ -292,7 +300,7 @@ class ImportPolicy:
 
     def _limit_export(self, remote: dict[int, int], missing: int) -> dict[int, int]:
         """Return remote, in which the slow majority offers only the next chunks of _export_order."""
-        site_peers = self._roster.by_site[self._export_site] if self._export_site else ()
+        site_peers = self._majority_peers if self._export_site else ()
         if not (exporters := [peer_id for peer_id in remote if peer_id in site_peers]):
             return remote
         needed = missing & functools.reduce(operator.or_, map(remote.__getitem__, exporters))

@@ -15,6 +15,7 @@ from hubfleet.overlay.congestion import CongestionMonitor
 from hubfleet.overlay.dial_backoff import DialBackoff
 from hubfleet.overlay.fallback_addresses import FallbackDialler
 from hubfleet.overlay.gateways import count_gateways, crosses_thin_link, has_thin_link, select_gateways
+from hubfleet.overlay.lockout import LockoutLimit
 from hubfleet.overlay.partition import PartitionGossip, PartitionMembership
 from hubfleet.overlay.reachability import (
     SCAN_HEARTBEATS,
@@ -68,6 +69,7 @@ class Links:
         self.up_callbacks: list[Callable[[Channel], None]] = []
         self.down_callbacks: list[Callable[[Channel], None]] = []
         self.congestion = CongestionMonitor(context)
+        self.lockout = LockoutLimit(context, self.has_quorum_contact)
         self.throttle = LinkThrottle(context)
         self._context = context
         self._has_quorum_contact = has_quorum_contact

@@ -30,6 +30,7 @@ async def poll_members(
     An outbound-only member cannot be dialled, so its answer to a Probe counts as a handshake.
     """
     context, start_time = components.context, get_time()
+    components.links.lockout.reset_denials()
     reports = await collect_responses(
         peer_ids, fetch_report, MAX_CONCURRENT_REQUESTS, attempt_count, retry_delay
     )

@@ -109,8 +109,8 @@ class Messenger:
         self.on_dial_ended: Callable[[int, float, bool], None] = lambda peer_id, seconds, has_stalled: None
         """Receives the duration of each open_channel call that succeeds or times out, and whether its TCP connection
         opened and the handshake then timed out."""
-        self.check_dial_rate: Callable[[], None] = lambda: None
-        """Called for each open_channel, which it can fail with ConnectionError."""
+        self.dial_checks: list[Callable[[], None]] = []
+        """Called for each open_channel, which they can fail with ConnectionError."""
         self.may_dial: Callable[[int, bool], bool] = lambda peer_id, has_failed: True
         """Returns whether a request may dial a peer. has_failed is the outcome of the latest dial to it."""
         self.accepts_unknown_sender: Callable[[Channel, str], bool] = lambda channel, type_name: False
@@ -326,7 +326,8 @@ class Messenger:
 
     async def open_channel(self, peer_id: int) -> Channel:
         """Dial a connection that is not pooled. Raises OSError."""
-        self.check_dial_rate()
+        for check_dial in self.dial_checks:
+            check_dial()
         start_time = get_time()
         try:
             channel = await self.black_holes.open_channel(peer_id)

@@ -74,7 +74,7 @@ class UpgradeSwitch:
         self._changed = Signal(context.roster_changed)
         self._set_proof(self.proof)
         network.on_greeting = self._on_greeting
-        context.messenger.check_dial_rate = self._check_dial_rate
+        context.messenger.dial_checks.append(self._check_dial_rate)
         peer.release, peer.get_outdated_peers = str(installation.running), self.get_outdated_peers
 
     async def run_peer(self) -> None:
