@@ -66,6 +66,14 @@ class StatementChecker(Checker):
         transitions = self._log.list_transitions(*DISCONNECTIONS, "slow link", "no trainer")
         return max(transitions, default=-math.inf) < statements.start_time - seconds
 
+    def _has_split_round(self) -> bool:
+        """Return whether a recent change has closed its round between two updates, which makes the others late."""
+        first_round = self.history.get_latest_round_at(self.fleet.now - 2 * self.settle_seconds)
+        views = (
+            self.history.views.get(version.first_round - 1) for version in self.fleet.membership.versions[1:]
+        )
+        return any(view and view.round >= first_round and view.updates for view in views)
+
     def _list_reachable(self, host: Host, time: float) -> set[Host]:
         return {other for other in self.fleet.all_hosts if self._log.is_connected(host, other, time)}
 
@@ -128,8 +136,11 @@ class StatementChecker(Checker):
             self._expect(faulty or health.level == "healthy", "a fleet without a fault", health.summary)
             for site in sites:
                 if not any(host.site == site.name for host in faulty):
-                    self._expect(site.state == "healthy", "a site without a fault", site)
-                if not self._log:
+                    is_right = site.state == "healthy" or (
+                        site.state == "lagging" and self._has_split_round()
+                    )
+                    self._expect(is_right, "a site without a fault", site)
+                if not self._log and not self._has_split_round():
                     self._expect(site.included_share == 1, "the share of a site without a fault", site)
 
     def _check_outage_times(self, statements: Statements, health: Health) -> None:
@@ -198,7 +209,14 @@ class StatementChecker(Checker):
                 log.select_hosts(start_time, end_time, "slow link"),
             )
             has_slow_hub = any(not view or host.name in view.hubs for host in slow_hosts)
-            self._expect(is_right or has_slow_hub or not faults, "the cause of a slow round", statement)
+            # So does a removed hub, to which the uploads of the previous round go on.
+            has_removal = any(
+                item.kind == "removal" and item.start_time > start_time - self._round_seconds
+                for item in faults
+            )
+            self._expect(
+                is_right or has_slow_hub or has_removal or not faults, "the cause of a slow round", statement
+            )
         for fault in log.select(start_time, end_time, "stop"):
             stopped_seconds = min(fault.end_time, end_time) - max(fault.start_time, start_time)
             opened_seconds = end_time - start_time - times.phase_seconds.get("period", 0.0)
@@ -228,4 +246,6 @@ class StatementChecker(Checker):
         if is_quiet and "hubfleet_round_updates" in metrics and statements.health.round:
             self._expect(metrics["hubfleet_round_updates"][()], "the updates of a round", "it has none")
             ratios = metrics.get("hubfleet_site_included_ratio", {})
-            self._expect(set(ratios.values()) == {1}, "the included ratios", ratios)
+            self._expect(
+                set(ratios.values()) == {1} or self._has_split_round(), "the included ratios", ratios
+            )

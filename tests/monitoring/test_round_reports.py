@@ -179,6 +179,30 @@ def test_round_includes_an_outage_although_its_coordinator_has_downloaded_the_pa
         assert times.duration_seconds == pytest.approx(times.time - parent.time, abs=1)
 
 
+def test_round_includes_an_outage_after_a_proposal_that_no_later_coordinator_has_seen():
+    with run_fleet(3, 2, 2, training_time=5.0, round_period=0.0) as fleet:
+        simulation, observer = fleet.simulation, fleet.hosts[0]
+        simulation.run_for(1.0)
+        round_number = observer.ledger.round + 1
+        followers = [host.peer.components.follower for host in fleet.hosts]
+        for follower in followers:
+            follower._add_votes = lambda vote, voters: None
+        (coordinator,) = simulation.find_hosts_with_role("coordinator")
+        state = coordinator.peer.driver.coordinator.round
+        simulation.run_until(lambda: state.voters.bit_count() >= 4, 60, "the votes of a quorum")
+        cut_id = simulation.partition(*(fleet.list_site_hosts(f"s{index}") for index in range(3)))
+        simulation.run_for(100.0)
+        for follower in followers:
+            del follower._add_votes
+            follower._proposal_time = math.inf  # As on a peer that was cut off before the proposal.
+        simulation.heal_partition(cut_id)
+        simulation.wait_for_round(round_number + 1, fleet.hosts)
+
+        times = fetch_times(fleet, observer, round_number)
+
+        assert times.slowest_phase == "accept" and times.phase_seconds["accept"] > 100
+
+
 def test_round_names_the_site_of_a_hub_whose_uplink_delays_the_dissemination():
     with run_fleet(2, 2, 2, 2, round_period=30.0) as fleet:
         simulation = fleet.simulation

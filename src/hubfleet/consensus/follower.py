@@ -316,6 +316,7 @@ class Follower:
 
     def _on_ledger_changed(self) -> None:
         context, now = self._context, get_time()
+        parent_commit_time = self.commit_time
         # After skipping rounds, open_time is unknown until a heartbeat supplies it.
         if self.open_time is not None and context.ledger.round == self._round:
             round_period = context.settings.round_period
@@ -335,6 +336,12 @@ class Follower:
         if self.accept_seconds == math.inf:  # Only two clocks can measure the outage.
             proposal_time = RoundReport.decode(context.ledger.record.body.report).time
             self.accept_seconds = max(0.0, context.get_unix_time() - proposal_time) if proposal_time else None
+        elif self.accept_seconds is not None and self.highest_ballot_number > 1:
+            # This peer may have seen only a repeated proposal. The report has the time until the first one.
+            phases = RoundReport.decode(context.ledger.record.body.report).phase_milliseconds
+            seconds = now - parent_commit_time - sum(phases.values()) / 1000
+            if phases and seconds > self.accept_seconds + context.settings.request_timeout:
+                self.accept_seconds = seconds
         self.load_time = math.inf if context.messenger.is_started else now
         self._round = context.ledger.round + 1
         self.heartbeat, self.highest_ballot_number, self._failure_count = None, 0, 0
