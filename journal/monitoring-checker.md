@@ -24,6 +24,7 @@ A statement about the present is judged once no fault has begun or ended for 5 f
 | A majority was paused just before it saw a commit, and 55 s counted in two rounds | The next coordinator measured `accept` up to its own late view of the commit | `accept` shrinks when another peer knows an earlier commit. The conversion of the parent's clock waits for that too |
 | A majority was killed just after a commit, and the round of 101 s named no site | Those peers had not saved the commit, so they reported their stop for the round before | A stop extends over the commits that a peer learns of without having followed them |
 | An even split of 24 s just after a proposal was missing from the round | The next coordinator had seen only the repeated proposal | After a further ballot, `accept` is at least the time since the parent, less the phases in the report |
+| A coordinator that had just been cut off called a running peer down | Its peers time out one by one, so for a moment the rest were a quorum | It states no start of an outage unless a quorum has answered its last heartbeat |
 | With a hub behind a link that had become slow, a healthy site was named | Every site's transfer is slow, and the coordinator sees only which was last | **Open.** It needs each sender's and reader's time for each hub. Naming no site unless the last one stands out would hide a slow trainer among trainers of similar speed. The checker accepts any site in such a round |
 
 A review of the page added one: a peer without a quorum called its own site `healthy`. It is now `degraded`, and the checker asserts that.

@@ -69,8 +69,9 @@ def test_round_names_the_site_of_a_box_that_loses_power_while_it_is_awaited(dela
 
         times = fetch_times(fleet, others[0], round_number)
 
-        assert (times.slowest_phase, times.waited_for) == ("collect", [lost.site])
-        assert times.phase_seconds["collect"] > 2
+        # The wait begins in prepare if the box has not promised yet.
+        assert times.slowest_phase in ("prepare", "collect") and times.waited_for == [lost.site]
+        assert times.phase_seconds["prepare"] + times.phase_seconds["collect"] > 2
 
 
 def test_round_names_the_site_of_a_lost_coordinator():

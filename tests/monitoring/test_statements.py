@@ -286,3 +286,18 @@ def test_round_names_the_site_of_its_longest_collection():
         times = fetch_times(fleet, coordinator, round_number)
 
         assert (times.slowest_phase, times.waited_for) == ("collect", [slow_host.site])
+
+
+def test_coordinator_that_is_being_cut_off_calls_no_running_peer_down():
+    with run_fleet(2, 2, 2, 1, round_period=60.0) as fleet:
+        simulation = fleet.simulation
+        simulation.run_for(10.0)
+        (coordinator,) = simulation.find_hosts_with_role("coordinator")
+        first, *others = simulation.list_other_hosts([coordinator])
+        simulation.partition([first], [coordinator, *others])
+        simulation.run_for(2.0)
+        simulation.partition([coordinator], others)
+
+        for _ in range(40):
+            simulation.run_for(0.25)
+            assert fleet.fetch_health(coordinator).down_since == {}

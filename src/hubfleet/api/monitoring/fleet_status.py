@@ -11,6 +11,8 @@ from collections import deque
 from contextlib import suppress
 from typing import NoReturn
 
+import msgspec
+
 from hubfleet.api.monitoring.round_log import RoundLog
 from hubfleet.api.monitoring.stop_detector import STOP_CONDITIONS, StopDetector
 from hubfleet.consensus.messages import Condition, Notice
@@ -234,6 +236,10 @@ class FleetStatusExchange:
             if notice[1] not in STOP_CONDITIONS
             and now - time <= (context.settings.failure_timeout if has_bit(overdue, notice[0]) else max_age)
         )
+        outage_report = state.recorder.build_outage_report(live_peers, now)
+        if not context.roster.is_quorum(live_peers & ~overdue):  # This peer may just have been cut off.
+            absent_peers = encode_bitmap(context.roster.bitmap & ~live_peers)
+            outage_report = msgspec.structs.replace(outage_report, uncertain_peers=absent_peers)
         fenced = make_bitmap(peer_id for peer_id, condition, _ in notices if condition == Condition.FENCED)
         return FleetStatus(
             context.ledger.round + 1,
@@ -246,7 +252,7 @@ class FleetStatusExchange:
             state.phase > Phase.COLLECT,
             silent_peers=encode_bitmap(silent_peers),
             training=encode_bitmap(state.get_awaited_peers(now) & (liveness.training | ~liveness.pending)),
-            outage_report=state.recorder.build_outage_report(live_peers, now),
+            outage_report=outage_report,
         )
 
     def _read_quorum_read_state(self) -> FleetStatus:
