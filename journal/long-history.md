@@ -18,7 +18,7 @@ The period is 8 s, so periodic work runs 19 times as often as at the default. On
 | A new member: CPU time, s; its directory, kB | 1.3; 16 | not run | 1.3; 3,100 | 1.9; 3,100 |
 
 The status times are mostly the machine's load. Measured inside the peer, the longest iteration of the event loop took 0.13 s of CPU time, of which 0.09 s were a garbage collection.
-In the column "before", the returning peer was also fenced by a mistake of the benchmark, which delayed its first vote. The last column still includes a part of one check of all rounds.
+In the column "before", the returning peer was also fenced by a mistake of the benchmark, which delayed its first vote. The last column is of an earlier commit, where a start beside an incomplete newest round caused one check of all rounds.
 
 The fixes: [the archive's check and sync](archive-check-grew-with-the-history.md), [the commands' ledger](commands-downloaded-the-change-log.md) and [the rewritten logs](logs-were-rewritten-whole.md). A start also replays the log once instead of twice, and a catch-up yields to the event loop after every 256 signatures.
 
@@ -26,7 +26,7 @@ The fixes: [the archive's check and sync](archive-check-grew-with-the-history.md
 
 | what | size | why it stays |
 | --- | --- | --- |
-| A start lists the archive and replays the log | 1.3 s of CPU time | The files are the truth about what a peer holds, also after an operator's `cp`, so a stored index would need the same listing to be checked. A stored roster could save the replay, about a quarter of that time. It was not built |
+| A start lists the archive and replays the log | 1.3 s of CPU time | The files are the truth about what a peer holds, also after an operator's `cp`, so a stored index would need the same listing to be checked. The replay alone takes 0.05 s, so a stored roster was not built |
 | The index of the archive, and the log, in memory | 31 MB, or 16 MB with retention | A peer answers for its copies without I/O. The manual now states 0.5 kB per archived round and change |
 | A check of all rounds, after a loss, a change of the members or a replica's outage | About 10 s of CPU time, in groups of 1,024 rounds | Each copy may be affected |
 | A return, and a new or wiped member | 16 bytes per missed round, and 150 per missed pin | The hashes prove the branch (rule S11), and only the signed changes prove a roster. A year of rounds with a pin in every tenth takes 190 s on 128 kbit/s, which exceeds P4 |
