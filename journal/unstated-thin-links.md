@@ -25,6 +25,8 @@ and the commits waited in the same queues. It came after 30 s, when a megabyte o
 
 With 13 of 27 peers, one seed never committed round 1 in 660 s, since 100 dials in 10 s all timed out. It now starts. With 9 and 13 peers, the lag after an outage was 54 and 53 s in the last runs, so little margin is left there.
 
+**Real processes,** one run each of `testbed/scenarios/faded-link.toml`: before, the site lacked a round for 62 s, which fails the check of P4. Now it passes. The site reported its link after 6 s, and had a new round after 20 s.
+
 **What failed.** Probing the port after the third timeout, to tell a full link from a cut one, exceeded the scan's limit of probes. The transport now notes when TCP connects.
 Blocking all link dials during the backoff did not cover the scan's own. Treating the site as thin for the whole fleet after stalled handshakes was not built: three frozen boxes look the same.
 
