@@ -19,6 +19,9 @@
 #ifndef MAX_WIPES
 #define MAX_WIPES 1
 #endif
+#ifndef MAX_DAMAGES
+#define MAX_DAMAGES 0
+#endif
 #ifndef HAS_LOST_REPORT
 #define HAS_LOST_REPORT 0
 #endif
@@ -35,6 +38,8 @@
 #define PROPOSAL_IS_DROPPED 6
 #define FROZEN_PEER_VOTES 7
 #define DENIAL_OMITS_EPOCH 8
+#define START_FENCES_SURVIVOR 9
+#define RECOVERY_EXCUSES_ANY_LOSS 10
 #ifndef MUTATION
 #define MUTATION NO_MUTATION
 #endif
@@ -63,7 +68,7 @@
 #define check_witness(number, condition) check(NO_WITNESS, WITNESS != number || !(condition))
 
 bool AGREEMENT = true, NO_FORGOTTEN_VOTE = true, FROZEN_QUORUM_ENDS_EPOCH = true, CHOSEN_ROUND_IS_KEPT = true;
-bool NO_KEPT_ROUND_ABANDONED = true, RECOVERY_ENDS_EVERY_STATE = true, NO_WITNESS = true;
+bool NEEDED_LOSS_FENCES = true, NO_KEPT_ROUND_ABANDONED = true, RECOVERY_ENDS_EVERY_STATE = true, NO_WITNESS = true;
 
 /* The records. */
 byte record_count = 1;
@@ -75,13 +80,14 @@ byte listed[MAX_COMMANDS + 2];   /* Its frozen_peers. */
 byte chosen, partial;            /* The records with the votes of a quorum, and the one with a single vote. */
 byte ended;                      /* The epochs of which a quorum has been frozen. */
 byte provisioned = NONE;         /* The first record of the new peer. */
-byte command_count, proposal_count, wipe_count;
+byte command_count, proposal_count, wipe_count, damage_count;
 
 /* The stores. */
 byte head[PEER_COUNT], vote[PEER_COUNT], installed[PEER_COUNT], frozen[PEER_COUNT];
 byte fenced, replaced;
 byte fence_round[PEER_COUNT] = NONE; /* H. */
 byte fence_epoch[PEER_COUNT];        /* The epoch whose freeze order has found this fence. */
+byte lost_record[PEER_COUNT] = NONE; /* The latest that the peer has held, while its files are damaged. */
 byte voted[PEER_COUNT];              /* The parents of every vote, which no wipe erases. */
 
 hidden byte member, item, value, highest_epoch, intact, is_possible, source;
@@ -173,7 +179,8 @@ inline fetch(peer, record) {
 inline cast_vote(peer, record) {
   check(NO_FORGOTTEN_VOTE, vote[peer] || !has(voted[peer], head[peer]));
   voted[peer] = voted[peer] | BIT(head[peer]);
-  vote[peer] = record
+  vote[peer] = record;
+  lost_record[peer] = NONE /* Rule S3. commit.pml checks a lost model of a vote, which always fences. */
 }
 
 /* A ballot of `peer` with the promises of `set`. With is_partial, only `peer` votes. */
@@ -313,9 +320,27 @@ inline wipe(peer) {
   installed[peer] = epoch[head[peer]];
   vote[peer] = 0;
   frozen[peer] = 0;
+  lost_record[peer] = NONE;
   end_fence(peer);
   fenced = fenced | BIT(peer);
   replaced = replaced | BIT(peer)
+}
+
+/* The search for damage at a start. A lost round sets no fence if the ledger ends with a later recovery that lists the peer. */
+inline restart(peer) {
+  if
+  :: lost_record[peer] == NONE || has(fenced, peer)
+  :: else ->
+     if
+     :: MUTATION != START_FENCES_SURVIVOR && head[peer] == recovery[epoch[head[peer]]] &&
+        has(listed[epoch[head[peer]]], peer) &&
+        (round[lost_record[peer]] < round[head[peer]] || MUTATION == RECOVERY_EXCUSES_ANY_LOSS) ->
+        /* The copy precedes the peer's epoch, and the peer has not voted in that epoch. */
+        check(NEEDED_LOSS_FENCES, epoch[lost_record[peer]] != epoch[head[peer]] && vote[peer] == 0);
+        check_witness(5, command_count && order == 0)
+     :: else -> fenced = fenced | BIT(peer)
+     fi
+  fi
 }
 
 /* Every peer is connected, and the admin's clock is behind. One command must make the members of `via` one fleet. */
@@ -346,6 +371,8 @@ inline check_final_recovery(via) {
        :: has(roster[recovery[order]], other) ->
           receive_epoch(other, source);
           fetch(other, recovery[order]);
+          lost_record[other] = (lost_record[other] == NONE || round[lost_record[other]] < round[head[other]] -> lost_record[other] : NONE);
+          restart(other);
           check(RECOVERY_ENDS_EVERY_STATE,
                 head[other] == recovery[order] && !is_suspended(other) && (may_vote(other) || !has(set, other)))
        :: else
@@ -363,7 +390,7 @@ inline clear_state() {
   for (item : 0 .. MAX_COMMANDS + 1) { recovery[item] = 0; listed[item] = 0 }
   each (item) {
     head[item] = 0; vote[item] = 0; installed[item] = 0; frozen[item] = 0;
-    fence_round[item] = 0; fence_epoch[item] = 0; voted[item] = 0
+    fence_round[item] = 0; fence_epoch[item] = 0; lost_record[item] = 0; voted[item] = 0
   }
   chosen = 0; partial = 0; ended = 0; fenced = 0; replaced = 0
 }
@@ -387,6 +414,9 @@ end:
        :: d_step { has(chosen, vote[peer]) && !is_suspended(peer) -> other = vote[peer]; adopt(peer, other); skip }
        :: d_step { frozen[peer] -> install(peer); skip }
        :: d_step { wipe_count < MAX_WIPES -> wipe(peer) }
+       :: d_step { damage_count < MAX_DAMAGES && vote[peer] == 0 -> damage_count++; lost_record[peer] = head[peer] }
+       :: d_step { lost_record[peer] != NONE -> restart(peer); skip }
+       :: d_step { lost_record[peer] != NONE -> lost_record[peer] = NONE } /* It has fetched a model. */
        :: d_step { check_final_recovery(peer); clear_state() };
           goto done
        :: select (set : 1 .. BIT(PEER_COUNT) - 1);

@@ -12,6 +12,7 @@ CONFIGURATIONS: dict[str, Defines] = {
     "three_commands": {"MAX_COMMANDS": 3, "MAX_PROPOSALS": 1, "MAX_WIPES": 0},
     "two_proposals": {"MAX_COMMANDS": 1},
     "lost_report": {"HAS_LOST_REPORT": 1, "MAX_COMMANDS": 1},
+    "damaged_round": {"MAX_DAMAGES": 1, "MAX_COMMANDS": 1, "MAX_PROPOSALS": 1},
     "new_peer": {"HAS_NEW_PEER": 1, "MAX_COMMANDS": 1},
     "new_peer_and_rival": {"HAS_NEW_PEER": 1, "MAX_PROPOSALS": 1, "MAX_WIPES": 0},
 }
@@ -39,6 +40,8 @@ def test_properties_hold_in_every_state(configuration: str, tmp_path: Path) -> N
         ("REPLACED_STORE_STAYS_UNFENCED", "new_peer", "NO_FORGOTTEN_VOTE"),
         ("PROPOSAL_IS_DROPPED", "two_proposals", "CHOSEN_ROUND_IS_KEPT"),
         ("FROZEN_PEER_VOTES", "two_proposals", "FROZEN_QUORUM_ENDS_EPOCH"),
+        ("START_FENCES_SURVIVOR", "damaged_round", "RECOVERY_ENDS_EVERY_STATE"),
+        ("RECOVERY_EXCUSES_ANY_LOSS", "damaged_round", "NEEDED_LOSS_FENCES"),
     ],
 )
 def test_mutation_breaks_its_property(
@@ -51,7 +54,7 @@ def test_mutation_breaks_its_property(
 
 @pytest.mark.parametrize(
     ("witness", "configuration"),
-    [(1, "two_commands"), (2, "new_peer"), (3, "two_commands"), (4, "lost_report")],
+    [(1, "two_commands"), (2, "new_peer"), (3, "two_commands"), (4, "lost_report"), (5, "damaged_round")],
 )
 def test_witness_is_reachable(witness: int, configuration: str, tmp_path: Path) -> None:
     defines = {**CONFIGURATIONS[configuration], "WITNESS": witness}
