@@ -5,7 +5,6 @@ Seen while release 0.5.0 was built, and not followed up. None showed a lost upda
 | lead | evidence |
 | --- | --- |
 | Under a hidden disk quota, `prune` can use up the space that it frees, and never commit | One simulated run of an intermediate commit. 100 later seeds pass, as do [directed cases](capped-memory-and-disk.md#leads) |
-| A flipped bit in a cached parent, and the loss of the last spare peer in the same round, wait for the stall timeout | From reading. See [the fix without that loss](changed-parent-in-a-bare-quorum.md) |
 | A sender takes a hub's hung disk for its own slow uplink | A simulated trace |
 | On disks too small for one round, fast sites can fill a hub first in every round | From reading. [Not reproduced](capped-memory-and-disk.md#leads) |
 | A full hub can admit a newer batch before an older one | 1 of 32 further seeds of `test_hub_admission.py` |
@@ -17,8 +16,5 @@ Seen while release 0.5.0 was built, and not followed up. None showed a lost upda
 
 | gap in the checks | |
 | --- | --- |
-| The promise check's `list_released_rounds` lacks the rule that retention counts the rounds that changed the model | `controls` fails with seed 166830 |
-| The simulator's checker of limits accepts either norm margin after a switch to `exact` | Only a fixed test pins both |
-| No planted bug biases the subtractive dither | A unit test covers it |
 | Most `stream_*` scenarios have run on one seed only | `stream_cascades_compact` was ended early, without a violation |
 | Hung reads, `grey-400` and the learning benchmarks have not run on this code | A small network on Fashion-MNIST learned as well with the new dither as with the old |

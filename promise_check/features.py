@@ -271,7 +271,8 @@ def check_dashboard(history: History) -> Iterator[str]:
                 expected = {
                     "update_count": len(record["updates"]),
                     "late_update_count": sum(
-                        update["base_round"] < row["round"] - 1 for update in record["updates"]
+                        update["base_round"] + update.get("unchanged_round_count", 0) < row["round"] - 1
+                        for update in record["updates"]
                     ),
                     "rejected_update_count": len(record["rejected"]),
                     "metrics": record["metrics"],

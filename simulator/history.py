@@ -31,6 +31,10 @@ class Submission:
     """Set by the first acknowledgement."""
     is_absurd: bool = False
     """It must be clipped or rejected."""
+    owner_precisions: set[bool] = field(default_factory=set)
+    """Settings.is_compact of its peer, at the start and at the end of each attempt to submit it."""
+    min_ledger_round: int = 0
+    """No peer has had an older ledger since it was first submitted, unless a disk was damaged."""
 
 
 @dataclass

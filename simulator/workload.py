@@ -132,13 +132,7 @@ class Workload:
             .vector_size
         )
         try:
-            update_id = await host.peer.submit_update(
-                submission.base_round,
-                submission.sample_count,
-                vector.tobytes().ljust(size, b"\0"),
-                {"loss": abs(submission.value)},
-                submission.base_record_hash,
-            )
+            update_id = await self._call_peer(host, submission, vector.tobytes().ljust(size, b"\0"))
         except UnavailableError:
             return False
         except (ConflictError, InvalidUpdateError, PrunedError) as error:
@@ -147,6 +141,24 @@ class Workload:
             self._remote_copies.check_acknowledgement(host, submission.base_round, update_id)
             self._checker.check_acknowledgement(submission, update_id, await self._find_decided_round(host))
         return True
+
+    async def _call_peer(self, host: Host, submission: Submission, vector: bytes) -> str:
+        """Submit vector, and record the precisions with which host may encode it."""
+        if not submission.owner_precisions:
+            hosts = (item for item in self._fleet.all_hosts if item.was_enrolled)
+            submission.min_ledger_round = min(item.reported_round for item in hosts)
+        context = host.peer.components.context
+        submission.owner_precisions.add(context.settings.is_compact)
+        try:
+            return await host.peer.submit_update(
+                submission.base_round,
+                submission.sample_count,
+                vector,
+                {"loss": abs(submission.value)},
+                submission.base_record_hash,
+            )
+        finally:
+            submission.owner_precisions.add(context.settings.is_compact)
 
     async def _find_decided_round(self, host: Host) -> int:
         """A peer can know that a round is committed before any peer has stored and reported the commit."""

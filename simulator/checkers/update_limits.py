@@ -59,7 +59,7 @@ class LimitModel:
                 yield f"has the wrong count in {update}: 100 medians are {low} to {high}, the others {uncapped}"
             effective_value = abs(submission.value) * update.clip_factor
             max_norm = self._find_max_norm(
-                view.round, update, effective_value / (1 + NORM_ERROR + norm_error)
+                view, update, submission, effective_value / (1 + NORM_ERROR + norm_error)
             )
             if abs(submission.value) * (1 + norm_error) <= max_norm:
                 if not submission.is_absurd and update.clip_factor != 1:
@@ -74,18 +74,37 @@ class LimitModel:
             if submission.is_absurd and not is_limited and not self._has_plausible_norm(update, submission):
                 yield f"includes the absurd {submission} with the value {effective_value}"
 
-    def _find_max_norm(self, round_number: int, update: IncludedUpdate, effective_value: float) -> float:
-        """An update from before a switch to exact has the margin of compact only if its batch was rounded."""
-        get_version = self._fleet.membership.get_version
-        settings = get_version(round_number).settings
+    def _find_max_norm(
+        self, view: RoundView, update: IncludedUpdate, submission: Submission, effective_value: float
+    ) -> float:
+        """After a switch to exact, an update has the margin of compact exactly if it was rounded.
+
+        Only where the submissions do not determine that, effective_value shows which of the two limits to check.
+        """
+        settings = self._fleet.membership.get_version(view.round).settings
         max_norm = settings.max_update_norm or math.inf
-        has_margin = (
-            update.clip_factor != 1
-            and effective_value <= COMPACT_NORM_SHARE * max_norm
-            and self._fleet.config.dense_value_count
-            and any(get_version(item).settings.is_compact for item in range(update.base_round, round_number))
+        has_margin = settings.is_compact or self._is_rounded(view, submission)
+        if has_margin is None:
+            has_margin = update.clip_factor != 1 and effective_value <= COMPACT_NORM_SHARE * max_norm
+        return max_norm * (COMPACT_NORM_SHARE if has_margin else 1)
+
+    def _is_rounded(self, view: RoundView, submission: Submission) -> bool | None:
+        """Return None if that depends on the timing of a relay, or on which attempt of the owner was stored."""
+        fleet = self._fleet
+        if not fleet.config.dense_value_count:
+            return False
+        if (
+            submission.owner_precisions == {True} and not submission.is_absurd
+        ):  # That may be too large to round.
+            return True
+        first_round = submission.base_round
+        if not any(host.damage_count for host in fleet.all_hosts):
+            first_round = max(first_round, submission.min_ledger_round + 1)
+        versions = map(fleet.membership.get_version, range(first_round, view.round))
+        may_be_rounded = True in submission.owner_precisions or any(
+            item.settings.is_compact for item in versions
         )
-        return max_norm * (COMPACT_NORM_SHARE if settings.is_compact or has_margin else 1)
+        return None if may_be_rounded and view.precision == "compact" else False
 
     def _has_plausible_norm(self, update: IncludedUpdate, submission: Submission) -> bool:
         """The documented threshold follows the count of a peer that is one of two in the upper half of the counts."""

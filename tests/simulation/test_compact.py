@@ -2,16 +2,20 @@
 
 import asyncio
 import io
+from dataclasses import replace
 
+import msgspec
 import numpy as np
 import pytest
 
+from hubfleet.aggregation import admission
 from hubfleet.codec import dither, entropy, quantization
 from hubfleet.ledger.roster import Precision, Settings
 from simulator import FleetConfig, Simulation, Violation, create_sites
 from simulator import workload as workload_module
 from simulator.runner import FIRST_COMPACT_SEED, run_seed
 from tests.simulation.fleets import create_config, find_host_with_role, predict_relay_ids, run_to_round
+from tests.simulation.test_controls import commit_change
 from tests.simulation.test_faulty_machines import list_accused
 
 CONFIG = FleetConfig(
@@ -209,3 +213,31 @@ def test_planted_bug_is_found(monkeypatch, plant_bug, message_pattern):
 
     with pytest.raises(Violation, match=message_pattern):
         run_rounds()
+
+
+def run_switch_to_exact():
+    """The updates of one site are rounded before the switch, and all are above max_update_norm."""
+    settings = msgspec.structs.replace(CONFIG.settings, max_update_norm=0.5)
+    with Simulation(replace(CONFIG, settings=settings, spare_site_indexes=(0,))) as simulation:
+        run_to_round(simulation, 2)
+        site = [host for host in simulation.hosts if host.site == "s1"]
+        cut_id = simulation.partition(site, simulation.list_other_hosts(site))
+        simulation.run_for(30.0)
+        exact_settings = msgspec.structs.replace(settings, precision=msgspec.UNSET)
+        simulation.wait_for_round(commit_change(simulation, settings=exact_settings) + 1)
+        simulation.heal_partition(cut_id)
+        simulation.wait_for_round(simulation.history.latest_round + 3, simulation.hosts)
+        simulation.finish()
+
+
+def test_rounded_update_has_its_margin_after_a_switch_to_exact():
+    run_switch_to_exact()
+
+
+def test_missing_margin_after_a_switch_to_exact_is_found(monkeypatch):
+    monkeypatch.setattr(
+        admission, "_list_measured_updates", lambda manifest, ledger: manifest.measured_updates
+    )
+
+    with pytest.raises(Violation, match=r"P3 .* scales .* max_update_norm is 0\.4"):
+        run_switch_to_exact()
