@@ -152,3 +152,25 @@ def test_update_that_was_rounded_before_a_switch_to_exact_stays_within_max_updat
         model = decode_file(simulation.call_peer(host, methodcaller("get_model", round_number)))
 
     assert np.linalg.norm(model["weight"]) <= 1.0
+
+
+@pytest.mark.parametrize("is_moved", [False, True], ids=["joined", "moved"])
+def test_pending_update_of_a_lone_box_stays_within_half_of_the_change_once_its_site_has_another_box(
+    monkeypatch, is_moved
+):
+    delta = np.random.default_rng(0).standard_normal(VALUE_COUNT, np.float32)
+    with run_fleet(monkeypatch, WEIGHTS, Precision.COMPACT) as simulation:
+        hosts = simulation.hosts
+        lone, other = hosts[-1], hosts[0]
+        for host in hosts:
+            simulation.operator.watch_roster(host)
+        simulation.wait_for_round(base_round := commit_change(simulation, is_paused=True), hosts)
+        submit_delta(simulation, lone, {"weight": delta}, base_round)
+        moved, site = (lone, other.site) if is_moved else (other, lone.site)
+        commit_change(simulation, updated=[msgspec.structs.replace(moved.member, site=site)])
+        round_number = commit_change(simulation, is_paused=False) + 1
+        simulation.wait_for_round(round_number, hosts)
+        (_,) = simulation.call_peer(lone, methodcaller("get_round", round_number)).updates
+        model = decode_file(simulation.call_peer(lone, methodcaller("get_model", round_number)))
+
+    assert np.linalg.norm(model["weight"] - delta) <= 0.5 * np.linalg.norm(delta)

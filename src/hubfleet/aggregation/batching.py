@@ -6,7 +6,8 @@ relay predicts that from its own inputs and the last record. If it is wrong, the
 
 import math
 import sys
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from itertools import takewhile
 
 from hubfleet.aggregation.limits import Limits
 from hubfleet.aggregation.manifest import Manifest
@@ -43,3 +44,18 @@ def group_inputs(
         )
         groups.setdefault((level, index if is_alone else -1), []).append(index)
     return [groups[key] for key in sorted(groups)]
+
+
+def may_have_been_alone(ledger: Ledger, owners: Iterable[int], base_round: int) -> bool:
+    """Return whether one of owners may have been alone in a site after base_round, and has been moved or joined since.
+
+    It has then rounded its update with SITE_STEP_RATIO, and a second such rounding would exceed the error limit.
+    """
+    entries = takewhile(lambda entry: entry.round > base_round, reversed(ledger.admin_changes))
+    changed_ids = {member.id for entry in entries for member in entry.signed.decode().members}
+    roster = ledger.roster
+    for owner in filter(roster.all_by_id.__contains__, owners) if changed_ids else ():
+        other_ids = set(roster.by_site.get(roster.all_by_id[owner].site, ())) - {owner}
+        if owner in changed_ids or other_ids <= changed_ids:
+            return True
+    return False

@@ -20,7 +20,7 @@ from dataclasses import dataclass
 from typing import TypeAlias
 
 from hubfleet.aggregation.batch_barrier import BatchBarrier
-from hubfleet.aggregation.batching import group_inputs
+from hubfleet.aggregation.batching import group_inputs, may_have_been_alone
 from hubfleet.aggregation.cross_check import CrossChecker
 from hubfleet.aggregation.encoding import WrongSumError
 from hubfleet.aggregation.manifest import Manifest
@@ -422,10 +422,15 @@ class Relay:
             self._changed.notify()
 
     def _choose_step_ratio(self, output: _Output, is_root: bool) -> float | None:
-        """A single input is rounded again only to leave its site. A sum for other sites has the step of an update."""
+        """A single input is rounded again only to leave its site.
+
+        A sum has the step of an update if its inputs may already have that of a site, as those of other sites do.
+        """
         if not self._context.settings.is_compact or not self._unsummable.isdisjoint(output.inputs):
             return None
-        if is_root and output.group[1]:
+        owners = {update.peer for entry in output.inputs for update in entry.manifest.updates}
+        base_round, is_own_site = output.group
+        if is_root and is_own_site and not may_have_been_alone(self._context.ledger, owners, base_round):
             return SITE_STEP_RATIO
         if len(output.inputs) == 1:
             return None
