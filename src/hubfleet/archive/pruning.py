@@ -117,12 +117,16 @@ class Pruner:
         return self._count_ordered_rounds(self._order) if self._order and is_current else 0
 
     def _count_ordered_rounds(self, change: Change) -> int:
-        """Return 0 once change cannot commit. A peer with a full disk may be several roster versions behind."""
+        """Return 0 once change cannot commit. A peer with a full disk may be several roster versions behind.
+
+        A later pin of one of its rounds has refused change, even if that pin has ended since.
+        """
         ledger, round_count = self._context.ledger, change.pruned_round_count or 0
-        is_pinned_since = ledger.roster.version > change.base_version and any(
-            number < round_count for number in ledger.roster.pins.values()
-        )
-        return 0 if ledger.is_decided(change) or is_pinned_since else round_count
+        if ledger.is_decided(change):
+            return 0
+        later_changes = (entry.signed.decode() for entry in ledger.changes[change.base_version :])
+        pins = (number for item in later_changes for number in item.pins.values() if number is not None)
+        return 0 if any(number < round_count for number in pins) else round_count
 
     async def remove_round(
         self, round_number: int, is_removable: Callable[[int], bool], keeps_record: bool = False

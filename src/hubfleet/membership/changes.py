@@ -91,8 +91,9 @@ class Changes:
         self._ended = Signal(context.ledger_changed)
         context.roster_changed.subscribe(self._discard_attempts)
         self._removal: Change | None = None
-        """The change that has removed this peer in _removal_round, according to a member."""
-        self._removal_round = 0
+        """The change that has removed this peer, according to a member."""
+        self._removal_view = ChangeView("pending")
+        context.messenger.admission.get_removal_version = self._get_removal_version
         context.messenger.admission.denial_callbacks.append(self._on_denied)
 
     def _discard_attempts(self) -> None:
@@ -101,12 +102,19 @@ class Changes:
             if not (change := signed.decode()).outlasts_lower_priorities or self._is_decided(change):
                 del self._attempts[signed]
 
+    def _get_removal_version(self, peer_id: int) -> int:
+        roster = self._context.roster
+        removal_round = roster.find_removal_round(peer_id)
+        return 0 if removal_round is None else roster.get_version(removal_round + 1)
+
     def _on_denied(self, denied: Denied) -> None:
         with suppress(ValueError, msgspec.DecodeError):  # Either field may be empty.
             (branch,) = msgspec.msgpack.decode(denied.branch, type=KnownBranches).branches
             change = self._context.decode_change(msgspec.msgpack.decode(denied.proof, type=SignedChange))
             if self._context.peer_id in change.removed:
-                self._removal, self._removal_round = change, branch.first_round
+                version = denied.removal_version or None
+                self._removal = change
+                self._removal_view = ChangeView("committed", branch.first_round, roster_version=version)
                 self._ended.notify()
 
     async def refresh_ledger(self) -> None:
@@ -219,7 +227,7 @@ class Changes:
                     f"and another change replaced that version in round {entry.round}"
                 )
         if change == self._removal:
-            return ChangeView("committed", self._removal_round)
+            return self._removal_view
         last_round = change.get_last_round(ledger.roster.version)
         raise ChangeRefusedError(f"the change expired with round {last_round}, uncommitted")
 

@@ -67,11 +67,13 @@ async def serve_preparation(
         change = context.decode_change(request.change)
     except ValueError as error:
         raise RefusedError(str(error)) from error
-    if context.roster.version < change.base_version or change.is_superseded(context.roster):
-        return PreparationState(1), b""  # Asked again until one of the two peers has caught up.
-    components.vector_store.check_responsive()  # The refusal makes this peer count as unreachable.
     if change.replacement:  # An operator may have changed the limit of the running process.
         context.memory_limit = context.measure_memory_limit()
+    space = components.archive.space
+    if context.roster.version < change.base_version or change.is_superseded(context.roster):
+        # A drain asks again until one of the two peers has caught up. The admission of a model asks only once.
+        return PreparationState(1, free_bytes=space.free_bytes, memory_limit=context.memory_limit), b""
+    components.vector_store.check_responsive()  # The refusal makes this peer count as unreachable.
     pending: list[Entry] = []
     is_writing_marker = False
     if request.step == Step.DRAIN:
@@ -86,7 +88,7 @@ async def serve_preparation(
         sum(not entry.is_unreadable for entry in pending) + is_writing_marker,
         (*_list_keys(held), *unreadable_keys),
         tuple(unreadable_keys),
-        components.archive.space.free_bytes,
+        space.free_bytes,
         context.memory_limit,
     ), b""
 

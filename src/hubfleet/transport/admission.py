@@ -55,6 +55,8 @@ class Denied(Message, frozen=True):
     """That of the sender's ledger. The roster of a lower epoch than the receiver's locks nobody out."""
     required_epoch: EpochValue = LOWEST_EPOCH
     """Above epoch if the sender is suspended. It can send no report, but a recovery must still exceed this value."""
+    removal_version: Annotated[int, msgspec.Meta(ge=0)] = 0
+    """The roster version that the removal has installed, or 0. Pins may lie between it and the signed version."""
 
 
 class EpochNotice(Message, frozen=True):
@@ -113,6 +115,7 @@ class Admission:
         """May send requests on one channel of a peer that is no member, which closes afterwards. A DENIED peer is
         asked only while this one is suspended, since a later epoch may enrol it."""
         self.get_removal_branch: Callable[[int], bytes] = lambda peer_id: b""
+        self.get_removal_version: Callable[[int], int] = lambda peer_id: 0
         self.key_generation = 0
         """The key generation of this peer's current certificate."""
         self.handshake_times: dict[int, float] = {}
@@ -215,11 +218,8 @@ class Admission:
         may_linger &= peer_id not in self._lingering_peers
         proof = self._directory.get_removal_proof(peer_id) if may_linger else b""
         epochs = self._directory.ledger_epoch, self._directory.required_epoch
-        channel.send(
-            Denied(
-                reason, channel.connection.key_generation, proof, self.get_removal_branch(peer_id), *epochs
-            )
-        )
+        branch, version = self.get_removal_branch(peer_id), self.get_removal_version(peer_id)
+        channel.send(Denied(reason, channel.connection.key_generation, proof, branch, *epochs, version))
         if may_linger:
             self._start_lingering(channel)
         else:
