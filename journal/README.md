@@ -16,6 +16,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A hub accepted whatever was sent](hub-admission.md)
 - [A late batch lengthened the reduction](reduction-with-former-hubs.md)
 - [A late failover closed the round before the resend](late-failover-closed-too-soon.md)
+- [A lone box's update was rounded twice](lone-update-was-rounded-twice.md)
 - [A long round trip shrank the window of a download](long-round-trip-shrank-the-window.md)
 - [A model above the boxes' memory stopped the fleet for good](model-above-the-memory-stopped-the-fleet.md)
 - [A peer coordinated although it had fallen behind since its election](coordinator-behind-since-its-election.md)
@@ -204,6 +205,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A full disk refused the third copy of a round](full-disk-refused-third-copy.md)
 - [A new `--keep-every` deleted the rounds that the old one had kept](new-keep-every-deleted-history.md)
 - [A pending prune deleted a model after `ENOSPC` from an fsync](pending-prune-after-a-failed-fsync.md)
+- [A refused prune deleted models](refused-prune-deleted-models.md)
 - [A removal lost a round whose loss had been accepted long before](accepted-loss-outlived-the-repair.md)
 - [A replica without the memory for the model kept rounds on every disk](short-replica-blocked-the-archive.md)
 - [A restart while the archive was full made the stall permanent](restart-keeps-the-archive-full.md)
@@ -308,6 +310,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A recovery went back behind a survivor's stored rounds](recovery-behind-stored-rounds.md)
 - [A recovery's round was reported before it had 3 copies](recovery-round-without-three-copies.md)
 - [A repeated attempt of `recover` removed a majority that it had seen running](repeated-recovery-removed-a-running-majority.md)
+- [A returning majority never met survivors behind an undeclared NAT](undeclared-nat-hid-a-recovery.md)
 - [A reused peer id hid the other branch](reused-id-hid-the-other-branch.md)
 - [A round had no voters after the undo of a recovery](kept-proposal-without-voters.md)
 - [A survivor from an older release never adopted the recovery](recovery-with-a-migrated-survivor.md)
@@ -508,6 +511,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A DNS timeout dropped the cached address](timeout-as-unknown-name.md)
 - [A failing directory fsync blocked a start without a clear error](start-without-a-named-error.md)
 - [A full stderr interrupted the commands](full-stderr-interrupted-commands.md)
+- [A member that lacked one pin passed the memory check](lagging-member-passed-the-memory-check.md)
 - [A part of the data directory that could not be written went unreported](partial-write-failures-unreported.md)
 - [A peer that could not publish its model called itself healthy](own-disk-error-hidden.md)
 - [A periodic export failed for good](export-without-attribute.md)
@@ -567,6 +571,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A momentum close to 1 overflowed the codes of a short piece](subtractive-code-overflow.md)
 - [A peer refused to start with the documented memory](refused-at-the-documented-memory.md)
 - [A relay's own update goes to the next relay](relay-updates.md)
+- [A removal through the leaving peer reported too low a roster version](removal-reported-a-lower-version.md)
 - [A replica kept copying an update after its owner had returned](further-copy-after-a-pause.md)
 - [A round closes without its last percent](last-percent.md)
 - [A rounded update exceeded `--max-update-norm` after a switch to `exact`](rounded-update-after-a-switch-to-exact.md)
@@ -585,6 +590,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Peers and commands after 100,000 rounds and 10,000 changes](long-history.md)
 - [Release 0.5.0 on separate machines](streaming-on-4000-peers.md)
 - [Runs of chunks in a small model](runs-of-chunks.md)
+- [Six checks were wrong or too lenient](checks-that-trusted-too-much.md)
 - [Storing a round as a delta beside a checkpoint](checkpoints.md)
 - [Streaming a batch by chunk](streaming-by-chunk.md)
 - [The chunk format](chunk-format.md)
@@ -596,6 +602,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [The timing of the hand-ins](hand-in-timing.md)
 - [The two fastest sites could not reach each other](two-sites-without-a-route.md)
 - [Three coordinators passed a decided round among themselves](votes-after-an-abandoned-proposal.md)
+- [Three rules that `spec/` lacked](spec-of-priorities-damage-and-gossip.md)
 - [Three ways in which a failed root cost its site an upload or a round](second-uploads-after-a-failed-root.md)
 - [Two warnings of `init` did not follow their bounds](warnings-from-the-bounds.md)
 - [What a round costs each peer](per-peer-protocol-cost.md)

@@ -185,6 +185,31 @@ def test_lost_majority_is_suspended_although_it_can_dial_no_survivor():
         wait_until_suspended(simulation, lost, timeout=60)
 
 
+@pytest.mark.parametrize("stopped_count", [0, 1])
+def test_lost_majority_is_suspended_by_survivors_behind_a_nat_that_the_roster_does_not_declare(stopped_count):
+    with run_fleet([2] * 3, (4,)) as simulation:
+        survivors = list_site_hosts(simulation, "s3")
+        lost = simulation.list_other_hosts(survivors)
+        simulation.wait_for_round(
+            commit_change(simulation, lost[0], outbound_only_sites=()), simulation.hosts
+        )
+        simulation.monitor.checkers.clear()
+        simulation.allow_several_histories()
+        for host in lost:
+            host.lose_power()
+        simulation.run_for(60.0)
+        recover_fleet(simulation, survivors[0])
+        simulation.run_for(100.0)
+
+        for host in survivors[:stopped_count]:
+            host.lose_power()
+        for host in lost:
+            host.start()
+
+        wait_until_suspended(simulation, lost, timeout=120)
+        simulation.network.nat_dial_count = 0
+
+
 def test_outbound_only_site_stops_its_history_soon_after_its_recovery_is_undone():
     with run_fleet((2, 2), (3,)) as simulation:
         intact, site = simulation.hosts[:4], simulation.hosts[4:]

@@ -3,7 +3,6 @@
 import pytest
 
 from hubfleet.errors import ConflictError
-from hubfleet.ledger.epoch import FIRST_EPOCH
 from hubfleet.provisioning.admin_record import AdminRecord
 from hubfleet.provisioning.recovery import RecoveryDraft
 from hubfleet.recovery import participant
@@ -118,11 +117,7 @@ def test_recovery_by_removed_peers_stops_the_fleet_only_until_one_more_command(i
             host.start()
         simulation.run_for(120.0)
 
-        if is_wiped:
-            correct_recovery(simulation, [*members, bridge])
-        else:  # No peer of either side dials one of the other.
-            wait_until_voting(simulation, [*members, bridge])
-            assert bridge.ledger.epoch == FIRST_EPOCH
+        correct_recovery(simulation, [*members, bridge])
 
 
 @pytest.mark.parametrize("is_stalled", [False, True])

@@ -1,7 +1,7 @@
-"""Exchanges recoveries with the peers that one removed, if they can dial none of its survivors (rule S11).
+"""Exchanges recoveries with the peers that one removed, which may be unable to dial its survivors (rule S11).
 
 A lost majority that returns is suspended at its first contact with a survivor, and usually dials one itself. If all
-survivors are outbound-only or have moved, it would go on with its own history. So would the survivors, once the
+survivors are behind NAT or have moved, it would go on with its own history. So would the survivors, once the
 majority has undone the recovery, and therefore the dials go on after a contact.
 See journal/outbound-only-sites.md.
 """
@@ -36,9 +36,10 @@ class LostPeerDialler:
                 await asyncio.sleep(DIAL_HEARTBEATS * context.heartbeat_interval)
 
     def _list_lost_members(self) -> list[Member]:
-        """Return the dialable peers that a recovery removed, if they can dial no live survivor.
+        """Return the dialable peers that a recovery removed, and that this peer should dial next.
 
-        The survivors dial them, or every member once no survivor is live.
+        If the roster shows that they can dial no live survivor, the survivors dial them, or every member once no
+        survivor is live. Otherwise one survivor per round does, since the roster may omit a NAT or a firewall.
         The links dial an address that a member has taken over.
         """
         context, roster, live_peers = (
@@ -52,14 +53,20 @@ class LostPeerDialler:
             survivors = [peer_id for peer_id in roster.by_id if peer_id < id_count]
             live_survivors = [peer_id for peer_id in survivors if has_bit(live_peers, peer_id)]
             dialable_ids = {peer_id for peer_id in live_survivors if not roster.is_outbound_only(peer_id)}
-            should_dial = context.peer_id in survivors or not live_survivors
-            if should_dial and dialable_ids <= self._find_moved_ids(recovery.round):
-                addresses = {item.address for item in roster.members if context.is_dialable(item.id)}
-                sites = self._find_outbound_only_sites(recovery.round)
-                lost = (item.member for item in roster.former_members if item.last_round == recovery.round)
-                members += [item for item in lost if item.site not in sites and item.address not in addresses]
+            if dialable_ids <= self._find_moved_ids(recovery.round):
+                if context.peer_id in survivors or not live_survivors:
+                    members += self._list_removed_members(recovery.round)
+            elif context.peer_id == live_survivors[context.ledger.round % len(live_survivors)]:
+                removed = self._list_removed_members(recovery.round)
+                members += context.rng.sample(removed, min(1, len(removed)))
         context.rng.shuffle(members)
         return members
+
+    def _list_removed_members(self, round_number: int) -> list[Member]:
+        context, sites = self._context, self._find_outbound_only_sites(round_number)
+        addresses = {item.address for item in context.roster.members if context.is_dialable(item.id)}
+        removed = (item.member for item in context.roster.former_members if item.last_round == round_number)
+        return [item for item in removed if item.site not in sites and item.address not in addresses]
 
     def _find_moved_ids(self, round_number: int) -> set[int]:
         """Return the members whose address differs from that in the roster that decided round_number."""
