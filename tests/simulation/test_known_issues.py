@@ -104,8 +104,16 @@ def test_fast_sites_catch_up_after_an_outage_of_a_majority_site_on_a_slow_link(m
         assert min(host.get_status().round for host in fast_hosts) >= round_number
 
 
-@mark_known_issue("without its store, a box knows only the provisioned addresses")
-def test_box_behind_nat_follows_an_upgrade_without_its_release_after_every_address_has_changed():
+@pytest.mark.parametrize(
+    "has_seeds",
+    [
+        True,
+        pytest.param(
+            False, marks=mark_known_issue("without its store, it knows only the provisioned addresses")
+        ),
+    ],
+)
+def test_box_behind_nat_follows_an_upgrade_without_its_release_after_every_address_has_changed(has_seeds):
     release, next_release = test_upgrades.RELEASE, test_upgrades.NEXT_RELEASE
     config = replace(test_upgrades.CONFIG, sites=(*create_sites(2, 2), Site(1, is_outbound_only=True)))
     with Simulation(config) as simulation:
@@ -122,6 +130,7 @@ def test_box_behind_nat_follows_an_upgrade_without_its_release_after_every_addre
         upgrades.submit_order(others[0], next_release)
         test_upgrades.wait_for_switch(simulation, others, next_release)
         absent.installation.installed.remove(release)
+        absent.gets_seeds = has_seeds
 
         absent.start()
         simulation.run_for(60.0)

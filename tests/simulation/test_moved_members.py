@@ -111,9 +111,6 @@ def test_member_with_a_wrong_address_does_not_count_itself_as_dialable():
         assert "no member that stays dialable" in get_refusal(simulation, via, removed=[dialable])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a moved member tests its address from its own box"
-)
 @pytest.mark.parametrize("is_address_right", [True, False], ids=["no hairpin NAT", "another listener"])
 def test_removal_through_a_moved_member_depends_on_whether_other_sites_reach_it(
     monkeypatch, is_address_right

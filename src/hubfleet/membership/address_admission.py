@@ -2,16 +2,37 @@
 
 import asyncio
 from collections.abc import Collection
+from functools import partial
 
 from hubfleet.components import PeerComponents
+from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.errors import ChangeRefusedError
 from hubfleet.ledger.former_addresses import list_former_entries
 from hubfleet.ledger.roster import Roster
 from hubfleet.overlay.election import Status
+from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import collect_responses
+from hubfleet.transport.channel import Message, RefusedError
+from hubfleet.transport.messenger import Reply
 
 MAX_CONCURRENT_HANDSHAKES = 8
+
+
+class ProbeAddress(Message, frozen=True):
+    """Asks for a handshake with the sender at its address in the roster. Answered with True, or refused."""
+
+    address: str
+
+
+async def serve_address_probe(
+    context: PeerContext, sender: int, request: ProbeAddress, payload: Buffer
+) -> Reply:
+    if request.address != context.get_address(sender):
+        raise RefusedError(f"the roster has another address for peer {sender} than {request.address}")
+    async with asyncio.timeout(context.settings.request_timeout):
+        await context.messenger.probe_handshake(sender, request.address)
+    return True, b""
 
 
 async def check_dialable_members(components: PeerComponents, roster: Roster) -> None:
@@ -45,12 +66,26 @@ def _list_dialable_ids(roster: Roster) -> set[int]:
 
 
 async def _is_own_address_doubtful(components: PeerComponents) -> bool:
-    """The dial-back status of a peer that has moved may come from connections to a former address."""
+    """The dial-back status of a peer that has moved may come from connections to a former address.
+
+    So other sites try the current one. A dial from this box would need hairpin NAT, and says nothing about them.
+    """
     context = components.context
     entries = list_former_entries(context.genesis.roster, context.ledger)
     if all(item.id != context.peer_id for item in entries):
         return False
-    return not await context.messenger.is_listening(context.peer_id, context.settings.request_timeout)
+    live_peers, request = context.ledger.record.live_peers, ProbeAddress(context.member.address)
+    peer_ids = [
+        item for item in context.roster.by_id if has_bit(live_peers, item) and not context.is_in_site(item)
+    ]
+    request_probe = partial(
+        components.history.call,
+        request=request,
+        response_type=bool,
+        extra_timeout=context.settings.request_timeout,
+    )
+    sample = context.rng.sample(peer_ids, min(len(peer_ids), MAX_CONCURRENT_HANDSHAKES))
+    return not await collect_responses(sample, request_probe, MAX_CONCURRENT_HANDSHAKES)
 
 
 async def _is_any_reachable(components: PeerComponents, roster: Roster, peer_ids: Collection[int]) -> bool:

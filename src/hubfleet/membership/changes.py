@@ -25,7 +25,7 @@ from hubfleet.ledger.errors import ChangeRefusedError, InvalidSignatureError
 from hubfleet.ledger.record import ModelManifest
 from hubfleet.ledger.replacement import Replacement
 from hubfleet.ledger.roster import CATCH_UP_SECONDS, Roster
-from hubfleet.membership.address_admission import check_dialable_members
+from hubfleet.membership.address_admission import ProbeAddress, check_dialable_members, serve_address_probe
 from hubfleet.membership.member_drain import (
     DRAIN_STEP,
     MAX_CONCURRENT_REQUESTS,
@@ -83,6 +83,7 @@ class Changes:
         self._components = components
         self._context = context = components.context
         context.messenger.serve(PrepareChange, partial(serve_preparation, components), slot_count=4)
+        context.messenger.serve(ProbeAddress, partial(serve_address_probe, context), slot_count=4)
         self.staging = ModelStaging(context, components.links, components.disseminator)
         self.validate_change: Callable[[Roster, Roster], None] = lambda old, new: None
         """Raises ChangeRefusedError for a new roster that no command would sign. The API sets it."""

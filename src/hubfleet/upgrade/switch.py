@@ -13,7 +13,6 @@ from functools import partial
 from typing import NoReturn, Protocol
 
 from hubfleet.ledger.epoch import Epoch
-from hubfleet.ledger.roster import Member
 from hubfleet.peer.peer import Peer
 from hubfleet.runtime.rate_limit import RateLimiter
 from hubfleet.runtime.tasks import Signal, TaskOwner, get_time, run_concurrently
@@ -103,7 +102,10 @@ class UpgradeSwitch:
         raise error
 
     async def _collect_greetings(self) -> None:
-        """Listen, and dial the provisioned roster, since the current one is in the store. The own site comes first."""
+        """Listen, and dial the provisioned roster and the seeds, since the current roster is in the store.
+
+        The own site comes first.
+        """
         context, dials = self._context, TaskOwner()
         await asyncio.sleep(context.heartbeat_interval)
         await context.messenger.open_listener()
@@ -117,16 +119,22 @@ class UpgradeSwitch:
 
         async def dial_members() -> None:
             for member in itertools.cycle(members):
-                dials.spawn(self._exchange_greetings(member))
+                dials.spawn(self._exchange_greetings(member.id, member.address))
                 await asyncio.sleep(1 / OUTDATED_DIALS_PER_SECOND)
 
-        await run_concurrently([dials.run(), dial_members()])
+        async def dial_seeds() -> None:
+            while True:
+                await asyncio.sleep(1 / OUTDATED_DIALS_PER_SECOND)
+                if addresses := await self._peer.components.links.fallback.list_seed_addresses():
+                    dials.spawn(self._exchange_greetings(None, context.rng.choice(addresses)))
 
-    async def _exchange_greetings(self, member: Member) -> None:
+        await run_concurrently([dials.run(), dial_members(), dial_seeds()])
+
+    async def _exchange_greetings(self, peer_id: int | None, address: str) -> None:
         timeout = self._context.settings.request_timeout
         with suppress(OSError):
             async with asyncio.timeout(timeout):
-                connection = await self._network.connect(member.id, member.address)
+                connection = await self._network.connect(peer_id, address)
             with closing(connection):
                 await asyncio.sleep(timeout)
 
