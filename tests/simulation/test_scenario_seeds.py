@@ -27,7 +27,7 @@ SEEDS_BY_PATTERN = {
     ),
     # Seeds on which a row has failed.
     "capacity/sweep-(50|70)-percent": [7],
-    "catch-up/lagging-peer-finishes-downloads": [2],
+    "catch-up/lagging-peer-finishes-downloads": [2, 9],
     "catch-up/only-fast-source-was-slow": [1, 2, 3, 5, 714],
     "catch-up/only-fast-source-timed-out": [2, 4, 6, 12, 16, 20, 24, 26],
     "catch-up/outage-in-download-heartbeat-10": [11, 25, 29],
@@ -45,6 +45,7 @@ SEEDS_BY_PATTERN = {
     "slow-links/uplink-1.5-mbit-in-mid-spread-sites-of-6": [4, 714],
 }
 FAILING_RUNS = {
+    ("catch-up/lagging-peer-finishes-downloads", 9),
     ("capacity/sweep-50-percent", 7),
     ("capacity/sweep-70-percent", 7),
 }

@@ -147,6 +147,8 @@ class RoundDriver:
         is_behind = not self._components.can_lead()  # It may have fallen behind since its election.
         if is_behind and self._context.roster.slow_majority_site not in (None, self._context.member.site):
             return None  # That site would commit at once, and not wait for the export that this peer lacks.
+        if is_behind and not (lost or election.attempt):
+            return None  # The shards would fill its link. The next attempt has its present status.
         successors = self._list_successors(lost) if lost else []
         is_faulty = own_id in self._context.faults.list_faulty_peers()
         if own_id in successors and not is_faulty and not self._components.elevator.is_site_slow():
