@@ -453,17 +453,20 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [`evaluate` left three kinds of changes in the module](evaluate-left-changes-behind.md)
 - [A faulty metric in small batches](faulty-metric-in-small-batches.md)
 - [A Flower app without its pyproject.toml swapped layers](flower-without-project.md)
+- [A Flower client with partial replies missed a replaced backbone](flower-replaced-backbone.md)
 - [A Flower serverapp's seed reached every client](flower-server-seed.md)
 - [A Flower strategy's config never reached the client](flower-strategy-config-omitted.md)
 - [A metric name of 65 characters refused every update](long-metric-names.md)
 - [A NaN loss stopped a Flower client from training](flower-nan-loss.md)
 - [A parameter was declared as a statistic](parameter-declared-as-a-statistic.md)
+- [A pause advanced a Flower app's schedule](flower-rounds-in-a-pause.md)
 - [A restart subtracted a LoRA adapter from the frozen backbone](mode-change-altered-a-backbone.md)
 - [A weight from an optional metric passed the Flower check](flower-optional-metric.md)
 - [A wrapped Flower strategy lost round 0 and its config](flower-wrapped-strategy.md)
 - [After `resume`, every box trained on the last paused round](training-on-a-paused-round.md)
 - [Any `evaluate` crashed a trainer with a read-only backbone](evaluate-wrote-to-a-mapped-backbone.md)
 - [Every box trained on partition 0](flower-client-called-for-another-partition.md)
+- [Flower apps are checked by their source code, and refused by default](flower-source-check.md)
 - [Flower apps](flower-apps.md)
 - [A NaN metric ended the documented loop](nan-metric-ended-the-loop.md)
 - [A peer in an unusual environment](process-environment.md)
@@ -543,6 +546,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [`status` said `healthy` just after a peer with a problem fell silent](healthy-while-a-peer-falls-silent.md)
 - [`status` was `healthy` while a peer lagged by minutes](lagging-peer-was-healthy.md)
 - [`status` was healthy for a second after each commit, despite a problem](problems-vanished-after-a-commit.md)
+- [Over 64 metrics stopped a Flower client from contributing](flower-many-metrics.md)
 - [The audit judged a fleet through a cut-off peer](audit-source.md)
 - [The dashboard and `status` stated false things around a pause or a restart](dashboard-false-states.md)
 - [The dashboard marked ordinary values, and missed an infinite loss](dashboard-marked-ordinary-values.md)

@@ -46,3 +46,5 @@ A schedule from round 20,000 takes 2.3 s.
 
 Against each app's own `ServerApp` with `FedAvg`, 3 uneven PyTorch clients on real peers agree to 1e-4 in the weights and 1e-5 in the losses after 4 rounds.
 Only integer counters differ, since Flower averages them as floats. In `test_flower_server_apps.py`, each node gets the messages that it gets from Flower's loop, with the models equal to 1e-9.
+
+**Later.** [A check of the source code](flower-source-check.md) replaced the probe, its file overlay and the tests of those two.

@@ -6,3 +6,5 @@
 - **What stays.** A file that was opened earlier, and native code with an absolute path, except `torch.save` and safetensors. The code before `start` has its real effects, as it always had. A listing shows only the real files.
 - **Cost.** Up to 8 checkpoints in the temporary directory during a check. They stay there if the trainer is killed meanwhile.
 - **Tests.** `test_strategy_reads_files_but_changes_none` and `test_discarded_checkpoints_take_bounded_space`. `test_log_that_is_open_before_the_start_gets_no_synthetic_result` is marked as expected to fail.
+
+**Later.** [A check of the source code](flower-source-check.md) replaced the probe, its file overlay and the tests of those two.

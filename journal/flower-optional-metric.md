@@ -6,3 +6,5 @@
 - **What stays.** A strategy that iterates over the metrics sees only the weight.
 - **Cost.** A third run of the `serverapp` after such a failure.
 - **Tests.** `test_weight_from_an_optional_metric_is_refused` and `test_optional_metric_of_another_type_is_accepted`.
+
+**Later.** [A check of the source code](flower-source-check.md) replaced the probe, its file overlay and the tests of those two.

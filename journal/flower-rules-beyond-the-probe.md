@@ -23,3 +23,5 @@ Reproducing the sampling was not built: a box that skips a round looks like a sl
 
 **Tests.** `test_strategy_that_trains_only_some_nodes_is_refused`, `test_cap_on_the_weights_and_late_rule_are_refused` and `test_central_evaluation_that_changes_the_config_is_refused`, each beside a test of apps that must still pass.
 `test_app_beyond_the_probe_matches_flower_or_is_refused` and `test_strategy_that_trains_at_most_9_nodes_is_refused` show the rest, as expected failures.
+
+**Later.** [A check of the source code](flower-source-check.md) replaced the probe, its file overlay and the tests of those two.

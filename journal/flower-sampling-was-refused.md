@@ -12,3 +12,5 @@
 - **Cost.** None.
 - **Later.** Sampling for training is now [refused on purpose](flower-rules-beyond-the-probe.md), with its own reason. Sampling for evaluation stays accepted.
 - **Test.** `test_box_trains_and_evaluates_if_the_strategy_trains_all_nodes_of_the_probe`.
+
+**Later.** [A check of the source code](flower-source-check.md) replaced the probe, its file overlay and the tests of those two.

@@ -4,7 +4,6 @@ The ServerApp of its pyproject.toml supplies round 0 and the messages, as flower
 """
 
 import contextlib
-import dataclasses
 import functools
 import math
 import pkgutil
@@ -39,7 +38,7 @@ from hubfleet.training.flower_schedule import (
     Schedule,
     ServerRequest,
     clip_update,
-    run_server_process,
+    create_schedule,
 )
 from hubfleet.training.trainer import FitContext, FitResult, Weights
 
@@ -75,10 +74,11 @@ class FlowerAppTrainer:
 
         layout is that of the fleet's model, and None while round 0 is created. context has the config to check.
         """
-        server_spec, self._default_config = _read_project(app)
+        self._server_spec, self._default_config = _read_project(app)
         self._client = (_LegacyClient if app._call else _MessageClient)(app, settings)
         self._layout = layout
-        self._request = ServerRequest(server_spec, {})
+        self._run_config: dict[str, Any] | None = None
+        """Of the schedule."""
         self._prepare_round(context or _START_CONTEXT)
         if layout:
             self._client.check_names(layout.tensor_ranges)
@@ -97,17 +97,13 @@ class FlowerAppTrainer:
         run_config, client = self._default_config | dict(context.config), self._client
         client.set_context(context, run_config)
         first_round = context.base_round - (context.unchanged_round_count or 0)
-        get_parameters = functools.cache(self._find_parameters)
-        request = dataclasses.replace(self._request, first_round=first_round)
-        if request.probed_rounds is None or repr(request.run_config) != repr(
-            run_config
-        ):  # 1 equals 1.0 and True.
-            request = ServerRequest(request.server_spec, run_config, None, first_round)
-            request = dataclasses.replace(request, probed_rounds=run_server_process(request, get_parameters))
-        elif {first_round, first_round + 1} <= client.schedule.rounds.keys():
-            return
-        client.set_schedule(run_server_process(request, get_parameters))
-        self._request = request
+        is_new_config = repr(self._run_config) != repr(run_config)  # 1 equals 1.0 and True.
+        if is_new_config or not {first_round, first_round + 1} <= client.schedule.rounds.keys():
+            request = ServerRequest(self._server_spec, run_config, first_round)
+            client.set_schedule(
+                create_schedule(request, functools.cache(self._find_parameters), is_new_config)
+            )
+            self._run_config = run_config
 
     def get_initial_weights(self) -> Weights:
         return FlowerTrainer(self._client, names=self._client.names).get_initial_weights()

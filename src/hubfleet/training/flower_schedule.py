@@ -1,14 +1,13 @@
 """The messages that a Flower ServerApp sends in each round, without their model.
 
-The ServerApp runs in a child process, so that its random seeds and other global state do not reach the ClientApp. It
-runs twice. flower_probe.py checks it against synthetic replies, and flower_server.py then has its strategy build the
-messages without any reply, which is all that a box can do. Both runs must send the same messages.
+The ServerApp runs in a child process, so that its random seeds and other global state do not reach the ClientApp. Its
+strategy builds the messages without any reply, which is all that a box can do. flower_strategies.py decides whether
+Flower would send the same ones.
 """
 
 import copy
 import subprocess
-import tempfile
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from dataclasses import dataclass
 from multiprocessing import Pipe
 from typing import Any
@@ -52,11 +51,7 @@ class RoundMessages:
 class ServerRequest:
     server_spec: str
     run_config: dict[str, Any]
-    probed_rounds: list[RoundMessages] | None = None
-    """From round 1. None asks for the probe, which returns them. Otherwise the result is a Schedule."""
     first_round: int = 0
-    has_optional_metrics: bool = True
-    """Of the probe's replies. If the strategy fails on one, the child returns a request without them."""
 
 
 @dataclass
@@ -73,23 +68,12 @@ class ParametersRequest:
     """The child needs the content of the ClientApp's reply to get_parameters, or None."""
 
 
-def create_template(messages: Iterable[tuple[str, str, flower.RecordDict]]) -> MessageTemplate | None:
-    """Each message is its type, group_id and content. Raises ConfigurationError unless all are equal."""
-    templates = {}
-    for message_type, group_id, content in messages:
-        if len(content.array_records) != 1:
-            raise ConfigurationError(
-                f"its {message_type} message has {len(content.array_records)} ArrayRecords, expected only the model"
-            )
-        records = {
-            key: None if key in content.array_records else (type(record), copy.deepcopy(dict(record)))
-            for key, record in content.items()
-        }
-        template = MessageTemplate(message_type, group_id, records)
-        templates[str(template)] = template
-    if len(templates) > 1:
-        raise ConfigurationError("its messages differ between nodes: " + ", and ".join(sorted(templates)[:2]))
-    return next(iter(templates.values()), None)
+def create_template(message_type: str, group_id: str, content: flower.RecordDict) -> MessageTemplate:
+    records = {
+        key: None if key in content.array_records else (type(record), copy.deepcopy(dict(record)))
+        for key, record in content.items()
+    }
+    return MessageTemplate(message_type, group_id, records)
 
 
 def clip_update(trained: list[Array], base: list[Array], clipping_norm: float | None) -> list[Array]:
@@ -99,16 +83,37 @@ def clip_update(trained: list[Array], base: list[Array], clipping_norm: float | 
     return trained
 
 
-def run_server_process(request: ServerRequest, get_parameters: Callable[[], flower.RecordDict | None]) -> Any:
-    """Return the result of request. Raises ConfigurationError if the app is refused."""
+def create_schedule(
+    request: ServerRequest, get_parameters: Callable[[], flower.RecordDict | None], is_new_config: bool
+) -> Schedule:
+    """Raises ConfigurationError if the app is refused.
+
+    The code before the first round may do anything, such as draw a seed. So it runs twice for each run_config.
+    """
+    try:
+        earlier_rounds = _run_server_process(request, get_parameters).rounds if is_new_config else {}
+        schedule = _run_server_process(request, get_parameters)
+        for number, earlier in earlier_rounds.items():
+            later = schedule.rounds[number]
+            for expected, actual in ((earlier.train, later.train), (earlier.evaluate, later.evaluate)):
+                if str(expected) != str(actual):
+                    raise ConfigurationError(
+                        "its messages depend on chance or the time, so the boxes would get different ones: "
+                        f"round {number} has {expected} in one run, and {actual} in another"
+                    )
+    except ConfigurationError as error:
+        raise ConfigurationError(f"the serverapp {request.server_spec} is refused: {error}") from None
+    return schedule
+
+
+def _run_server_process(
+    request: ServerRequest, get_parameters: Callable[[], flower.RecordDict | None]
+) -> Schedule:
     connection, child_connection = Pipe()
-    directory = tempfile.TemporaryDirectory(prefix="hubfleet-")
-    command = build_child_command(
-        "hubfleet.training.flower_server", child_connection.fileno(), directory.name
-    )
+    command = build_child_command("hubfleet.training.flower_server", child_connection.fileno())
     with child_connection:
         process = subprocess.Popen(command, stdout=2, pass_fds=[child_connection.fileno()])
-    with directory, process, connection:
+    with process, connection:
         try:
             connection.send(request)
             while isinstance(result := connection.recv(), ParametersRequest):
@@ -117,8 +122,7 @@ def run_server_process(request: ServerRequest, get_parameters: Callable[[], flow
             result = ConfigurationError(f"its process has exited with code {process.wait()}")
         finally:
             process.kill()
-    if isinstance(result, ServerRequest):
-        return run_server_process(result, get_parameters)
     if isinstance(result, ConfigurationError):
-        raise ConfigurationError(f"the serverapp {request.server_spec} is refused: {result}")
+        raise result
+    assert isinstance(result, Schedule)
     return result

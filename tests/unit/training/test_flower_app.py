@@ -10,7 +10,6 @@ import pytest
 pytest.importorskip("flwr", reason="the flower extra is not installed")
 
 from flwr.app import Context, RecordDict
-from flwr.common import parameters_to_ndarrays
 from flwr.supercore.task_identity import TaskIdentity
 
 from hubfleet.errors import ConfigurationError
@@ -91,15 +90,28 @@ def evaluate(message, context):
     metrics = {"eval_loss": loss.item() * message.content["settings"]["factor"], "size": count, "list": [1, 2]}
     return Message(RecordDict({"metrics": MetricRecord(metrics)}), reply_to=message)
 
+class Scorer(torch.nn.Module):
+    def forward(self, inputs):
+        return inputs.mean()
+
+@torch.no_grad()
+def evaluate_centrally(server_round, arrays):
+    net = create_net()
+    net.load_state_dict(arrays.to_torch_state_dict())
+    return MetricRecord({"mean": Scorer()(net.eval()(torch.ones(2, 4))).item()})
+
 @server_app.main()
 def main(grid, context):
     strategy = FedAvg(weighted_by_key="size", configrecord_key="settings")
     arrays, config = ArrayRecord(create_net().state_dict()), ConfigRecord({"lr": context.run_config["learning-rate"]})
     factor = ConfigRecord({"factor": 2})
-    results.append(strategy.start(grid, arrays, ROUND_COUNT, train_config=config, evaluate_config=factor))
+    results.append(strategy.start(grid, arrays, ROUND_COUNT, train_config=config, evaluate_config=factor,
+                                  evaluate_fn=evaluate_centrally))
+    torch.save(results[-1].arrays.to_torch_state_dict(), "final_model.pt")
 """
 CLIENT_FN_APP = """
 from flwr.client import NumPyClient
+from flwr.common import parameters_to_ndarrays
 from flwr.server import ServerAppComponents, ServerConfig
 from flwr.server.strategy import FedAvg
 
@@ -124,8 +136,9 @@ class Client(NumPyClient):
 
 class RecordingFedAvg(FedAvg):
     def aggregate_fit(self, *arguments):
-        results.append({"parameters": super().aggregate_fit(*arguments)[0]})
-        return results[-1]["parameters"], {}
+        parameters, metrics = super().aggregate_fit(*arguments)
+        results.append({"arrays": parameters_to_ndarrays(parameters)})
+        return parameters, metrics
 
     def aggregate_evaluate(self, *arguments):
         results[-1]["loss"] = super().aggregate_evaluate(*arguments)[0]
@@ -215,7 +228,7 @@ def test_client_fn_app_has_the_results_of_its_server_app(write_app, tmp_path):
     results = run_flower(write_app(CLIENT_FN_APP))
     weights, metrics = run_fleet(tmp_path)
 
-    for index, array in enumerate(parameters_to_ndarrays(results[-1]["parameters"])):
+    for index, array in enumerate(results[-1]["arrays"]):
         if array.ndim:
             np.testing.assert_allclose(weights[f"parameter_{index}"], array, rtol=1e-4, atol=1e-6)
     losses = [metrics[number]["loss"] for number in range(2, ROUND_COUNT + 1)]

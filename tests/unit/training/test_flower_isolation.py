@@ -30,10 +30,6 @@ class Client(Client):
     def fit(self, parameters, config):
         return parameters, 1, dict(zip(("index", "count"), partitions[0]))
 
-class Custom(FedAvg):
-    def configure_fit(self, number, parameters, client_manager):
-        assert [array.shape for array in parameters_to_ndarrays(parameters)] == [(size,) for size in range(1, 13)]
-        return super().configure_fit(number, parameters, client_manager)
 """
 LEGACY_OVERRIDE = """
 class Custom(FedAvg):
@@ -53,7 +49,7 @@ def run_first_round(peer):
 
 
 def test_client_is_first_called_with_the_partition_of_its_box(write_app):
-    write_app(create_legacy_source("Custom()", CACHING_CLIENT))
+    write_app(create_legacy_source("FedAvg()", CACHING_CLIENT))
     peer = FakePeer(encode_weights({f"parameter_{index}": np.zeros(index + 1) for index in range(12)}))
     peer.get_partition = lambda: (2, 5)
     assert run_first_round(peer)[2] == {"train_index": (2.0, 1), "train_count": (5.0, 1)}
@@ -88,10 +84,8 @@ FILE_OPERATIONS = {
 
 
 @pytest.mark.parametrize("operation", FILE_OPERATIONS)
-@pytest.mark.parametrize(
-    ("method_name", "is_absolute"), [("configure_train", True), ("aggregate_train", False)]
-)
-def test_strategy_reads_files_but_changes_none(write_app, tmp_path, operation, method_name, is_absolute):
+@pytest.mark.parametrize("method_name", ["configure_train", "aggregate_train"])
+def test_strategy_changes_no_file(write_app, tmp_path, operation, method_name):
     imports = "import bz2, os, pathlib, shutil, tarfile, tempfile, safetensors.numpy\nfrom os import remove\n"
     if "torch" in operation:
         pytest.importorskip("torch")
@@ -99,31 +93,16 @@ def test_strategy_reads_files_but_changes_none(write_app, tmp_path, operation, m
         imports += "import torch\n"
     (path := tmp_path / "outputs" / "best.npz").parent.mkdir()
     path.write_bytes(b"trained")
-    statement = f"path = pathlib.Path({str(path if is_absolute else path.relative_to(tmp_path))!r}); "
+    statement = f"path = pathlib.Path({str(path)!r}); "
     write_app(imports + create_override_source(method_name, statement + FILE_OPERATIONS[operation]))
-    load_node()
+    is_refused = method_name == "configure_train"  # A box would have to run it.
+    with pytest.raises(ConfigurationError, match="plain data") if is_refused else contextlib.nullcontext():
+        load_node()
     assert {item: item.read_bytes() for item in path.parent.iterdir()} == {path: b"trained"}
 
 
-def test_discarded_checkpoints_take_bounded_space(write_app):
-    """Unlike os.listdir, posix.listdir shows the directory that receives them."""
-    statement = "np.save(f'round-{number}', 1); assert len(posix.listdir()) <= 8"
-    write_app("import posix\nROUND_COUNT = 20\n" + create_override_source("configure_train", statement))
-    load_node()
-
-
-SAMPLING_APPS = {
-    "small fraction": create_message_source("FedAvg(fraction_evaluate=0.2, min_evaluate_nodes=0)"),
-    "fixed node count": create_override_source("configure_train", "result = random.sample(result, 9)"),
-    "fixed client count": create_legacy_source(
-        "Custom(**options)", "class Custom(FedAvg):\n num_fit_clients = lambda self, count: (9, 3)"
-    ),
-}
-
-
-@pytest.mark.parametrize("name", SAMPLING_APPS)
-def test_box_trains_and_evaluates_if_the_strategy_trains_all_nodes_of_the_probe(write_app, name):
-    write_app(SAMPLING_APPS[name])
+def test_box_evaluates_whatever_the_strategy_samples(write_app):
+    write_app(create_message_source("FedAvg(fraction_evaluate=0.2, min_evaluate_nodes=0)"))
     trainer = load_node()
     trainer.fit(trainer.get_initial_weights(), FitContext(1, "peer", "site"))
     assert [item[1] for item in importlib.import_module("numpy_project").received] == ["evaluate", "train"]
@@ -138,15 +117,23 @@ def test_box_trains_and_evaluates_if_the_strategy_trains_all_nodes_of_the_probe(
             create_legacy_source("FedAvg(fraction_fit=0.0, min_fit_clients=3, **options)"),
             "fraction_fit is 0.0",
         ),
-        (create_override_source("configure_train", "result = result[::2]"), "it trains 3 of 6 nodes"),
+        (create_override_source("configure_train", "result = result[::2]"), ".* returns something else"),
+        (create_override_source("configure_train", "result = random.sample(result, 9)"), ".* something else"),
         (
             create_legacy_source(
-                "Custom(**options)", "class Custom(FedAvg):\n num_fit_clients = lambda *_: (2, 2)"
+                "Custom(**options)", "class Custom(FedAvg):\n num_fit_clients = lambda *_: (9, 3)"
             ),
-            r"it trains 2 of \d nodes",
+            "it overrides num_fit_clients",
         ),
     ],
-    ids=["fraction", "fraction with a minimum", "zero fraction", "own rule", "fixed client count"],
+    ids=[
+        "fraction",
+        "fraction with a minimum",
+        "zero fraction",
+        "own rule",
+        "fixed node count",
+        "fixed client count",
+    ],
 )
 def test_strategy_that_trains_only_some_nodes_is_refused(write_app, source, reason):
     write_app(source)
@@ -185,7 +172,7 @@ class Custom(FedAvg):
 )
 def test_weight_from_an_optional_metric_is_refused(write_app, source):
     write_app(source)
-    with pytest.raises(ConfigurationError, match="not the weighted mean"):
+    with pytest.raises(ConfigurationError, match="may change the replies"):
         load_node()
 
 
@@ -203,7 +190,7 @@ def create_rule_source(statement, round_count=4):
 
 def create_evaluation_source(statement):
     return create_message_source(
-        definitions="history = {}",
+        definitions="import copy; history = {}",
         start=f"def evaluate_model(number, arrays): {statement}\n    "
         "strategy.start(grid, arrays, ROUND_COUNT, train_config=config, evaluate_fn=evaluate_model)",
     )
@@ -223,32 +210,23 @@ def create_legacy_evaluation_source(statement):
     [
         create_rule_source("result.num_examples = min(result.num_examples, 60)"),
         create_rule_source("result.num_examples = min(result.num_examples, 10**6)"),
+        create_rule_source("if result.num_examples == 30: result.num_examples = 1"),
+        create_rule_source("if number == 280: result.num_examples = 1", 290),
         create_rule_source("if number > 280: result.num_examples = 1", 290),
         create_override_source("aggregate_train", "if number > 9000: result[0]['head'] = Array(np.ones(2))")
         + "ROUND_COUNT = 9001",
     ],
-    ids=["low cap", "high cap", "late rule", "late rule of the message API"],
+    ids=["low cap", "high cap", "real values", "one round", "late rule", "late rule of the message API"],
 )
 def test_cap_on_the_weights_and_late_rule_are_refused(write_app, source):
     write_app(source)
-    with pytest.raises(ConfigurationError, match="strategy Custom: its model is not the weighted mean"):
+    with pytest.raises(ConfigurationError, match=r"strategy Custom: .* may change the (model|replies)"):
         load_node()
 
 
-@pytest.mark.parametrize(
-    "statement",
-    ["pass", "self.numbers = {*getattr(self, 'numbers', [0]), number}; assert number - 1 in self.numbers"],
-)
-def test_app_with_more_rounds_than_the_probe_matches_flower(write_app, statement):
-    write_app(create_rule_source(statement, 290))
+def test_app_with_more_rounds_than_one_schedule_matches_flower(write_app):
+    write_app(create_rule_source("self.numbers = {*getattr(self, 'numbers', [0]), number}", 290))
     assert_same_messages(290)
-
-
-@pytest.mark.parametrize("dtype", ["float16", "float32"])
-def test_weights_of_the_probe_overflow_no_array(write_app, dtype):
-    definitions = f"INITIAL_ARRAYS = [np.ones(2, '{dtype}'), np.array([10**6])]\nclass Custom(FedAvg): pass"
-    write_app(create_legacy_source("Custom(inplace=False, **options)", definitions))
-    assert next(iter(load_node().get_initial_weights().values())).dtype == dtype
 
 
 @pytest.mark.parametrize(
@@ -257,23 +235,22 @@ def test_weights_of_the_probe_overflow_no_array(write_app, dtype):
         (create_evaluation_source("config.update(lr=config['lr'] / 2)"), "config"),
         (create_evaluation_source("config['lr'] = 0.1"), "config"),
         (create_evaluation_source("config['lr'] *= 0.5"), "config"),
+        (create_evaluation_source("ConfigRecord.update(config, lr=config['lr'] / 2)"), "config"),
         (create_legacy_evaluation_source("global rate; rate /= 2"), "rate"),
         (create_legacy_evaluation_source("losses.append(1.0)"), "losses"),
     ],
-    ids=["method", "item", "augmented assignment", "global variable", "list"],
+    ids=["method", "item", "augmented assignment", "other function", "global variable", "list"],
 )
 def test_central_evaluation_that_changes_the_config_is_refused(write_app, source, name):
     write_app(source)
-    with pytest.raises(ConfigurationError, match=f"depend on '{name}', which its evaluate_fn changes"):
+    with pytest.raises(ConfigurationError, match=f"{name}.* in evaluate_model .* no box runs"):
         load_node()
 
 
 @pytest.mark.parametrize(
     "source",
     [
-        create_evaluation_source(
-            "history[number] = config['lr']; history.update(config); history['a'] = config"
-        ),
+        create_evaluation_source("history[number] = config['lr']; history.update(copy.deepcopy(config))"),
         create_legacy_evaluation_source("global count; count += rate + len(losses)"),
     ],
     ids=["message API", "client_fn"],
@@ -283,29 +260,6 @@ def test_central_evaluation_that_only_reads_the_config_matches_flower(write_app,
     assert_same_messages()
 
 
-UNDETECTED_APPS = {
-    "real values": create_rule_source("if result.num_examples == 30: result.num_examples = 1"),
-    "late rule": create_rule_source("if number == 280: result.num_examples = 1", 290),
-    "central evaluation": create_evaluation_source("ConfigRecord.update(config, lr=config['lr'] / 2)"),
-}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is accepted, and trains another model")
-@pytest.mark.parametrize("name", UNDETECTED_APPS)
-def test_app_beyond_the_probe_matches_flower_or_is_refused(write_app, name):
-    write_app(UNDETECTED_APPS[name])
-    with contextlib.suppress(ConfigurationError):
-        assert_same_messages(importlib.import_module("numpy_project").ROUND_COUNT)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the probe has only 6 nodes")
-def test_strategy_that_trains_at_most_9_nodes_is_refused(write_app):
-    write_app(SAMPLING_APPS["fixed node count"])
-    with pytest.raises(ConfigurationError):
-        load_node()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only later calls from Python are redirected")
 def test_log_that_is_open_before_the_start_gets_no_synthetic_result(write_app, tmp_path):
     source = create_override_source("aggregate_train", "print(result, file=log, flush=True)")
     write_app("log = open('results.log', 'a')\n" + source)
@@ -313,7 +267,6 @@ def test_log_that_is_open_before_the_start_gets_no_synthetic_result(write_app, t
     assert (tmp_path / "results.log").read_text() == ""
 
 
-@pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="the overlay renames only files")
 def test_strategy_reads_a_directory_that_it_has_renamed(write_app):
     statement = (
         "os.mkdir('new'); np.save('new/a', 1); os.rename('new', str(number)); np.load(f'{number}/a.npy')"

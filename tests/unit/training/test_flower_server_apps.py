@@ -34,6 +34,9 @@ MESSAGE_STRATEGIES = [
 REFUSED_MESSAGE_STRATEGIES = [
     *(f"{name}()" for name in ("Bulyan", "FedAdagrad", "FedAdam", "FedMedian", "FedTrimmedAvg", "FedYogi")),
     *(f"{name}()" for name in ("FedXgbBagging", "FedXgbCyclic", "Krum", "MultiKrum")),
+    "MultiKrum(num_malicious_nodes=2, num_nodes_to_select=6)",
+    "DifferentialPrivacyServerSideFixedClipping(MultiKrum(num_nodes_to_select=6), 0.0, 1.0, 3)",
+    "DifferentialPrivacyServerSideAdaptiveClipping(FedAvg(), 0.0, 3, initial_clipping_norm=1000)",
     "FedAvgM(server_momentum=0.01)",
     "QFedAvg(0.1)",
     *(CLIPPING.format(side, "", 1e-9, 1.0) for side in ("ServerSideFixed", "ClientSideFixed")),
@@ -214,37 +217,38 @@ def create_override_source(method_name, statement):
 
 
 REFUSED_APPS = {
-    "not the weighted mean": create_override_source(
+    r"`result\[0\]\['head'\]` in aggregate_train .* may change the model": create_override_source(
         "aggregate_train", "result[0]['head'] = Array(result[0]['head'].numpy().clip(-9, 9))"
     ),
-    "its model is not": create_message_source("Custom()", LOOP.format("arrays['head'] = Array(np.ones(2))")),
-    "differ between nodes": create_override_source(
+    "in start .* may change the model": create_message_source(
+        "Custom()", LOOP.format("arrays['head'] = Array(np.ones(2))")
+    ),
+    r"`result\[0\]` .* uses the messages": create_override_source(
         "configure_train",
         "result[0].content = RecordDict({**result[0].content, 'config': ConfigRecord({'lr': 0.0})})",
     ),
-    "expected only the model": create_override_source(
-        "configure_train", "result[0].content['c'] = ArrayRecord()"
+    "uses the messages": create_override_source("configure_train", "result[0].content['c'] = ArrayRecord()"),
+    "uses arguments": create_override_source("configure_train", "arguments[1]['nodes'] = len(result)"),
+    "`random.random` .* is neither plain data": create_message_source(
+        "Custom()", DECAY.replace("0.999", "random.random()")
     ),
-    "round 1 has train with .*'nodes': 6": create_override_source(
-        "configure_train", "arguments[1]['nodes'] = len(result)"
+    "round 1 has train with .*'seed'": create_message_source(
+        start=f"config['seed'] = random.random(); {START}"
     ),
-    "round 1 has train with .*'seed'": create_override_source(
-        "configure_train", "arguments[1]['seed'] = random.random()"
-    ),
-    "round 301 has train with .*0.01": create_message_source(
+    "may change an input of the config": create_message_source(
         "Custom()", LOOP.format("if number == 300: train_config['lr'] = 0.01") + "ROUND_COUNT = 400"
     ),
-    "depend on 'rate'": create_legacy_source("Custom(**options)", PLATEAU),
-    "round 11 has train with .*0.1": create_legacy_source(
+    "`self.on_fit_config_fn` .* uses internal state": create_legacy_source("Custom(**options)", PLATEAU),
+    "`history.append.* may change an input": create_legacy_source(
         "FedAvg(evaluate_metrics_aggregation_fn=lambda items: history.append(items) or {}, "
         "on_fit_config_fn=lambda number: {'lr': 0.1 if len(history) >= 10 else 1.0})",
         "history, ROUND_COUNT = [], 20",
     ),
     "fraction_train is 0": create_message_source("FedAvg(fraction_train=0.0)"),
-    "start more than once": create_message_source(start=f"{START}\n    {START}"),
+    "only the rounds of one call of start": create_message_source(start=f"{START}\n    {START}"),
     "can call start more": create_message_source(start=f"for _ in range(2): {START}"),
     "sends a query message": create_message_source(
-        start=f"grid.send_and_receive([Message(RecordDict(), grid.get_node_ids()[0], 'query')])\n    {START}"
+        start=f"grid.send_and_receive([Message(RecordDict(), 2, 'query')])\n    {START}"
     ),
     "starts no strategy": create_message_source(start="pass"),
     "exited with code 3": create_message_source(start="raise SystemExit(3)"),
