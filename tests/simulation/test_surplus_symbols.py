@@ -4,8 +4,11 @@ from contextlib import contextmanager
 
 import pytest
 
+from hubfleet.archive.archive import RECENT_ROUND_COUNT
 from hubfleet.archive.symbol_quota import compute_max_lasting_quota
+from hubfleet.ledger.bitmap import has_bit
 from tests.simulation.test_membership import run_fleet, run_rounds
+from tests.simulation.test_stale_confirmations import delay_commits
 from tests.simulation.test_symbols import (
     SETTINGS,
     count_symbols,
@@ -67,3 +70,32 @@ def test_low_disk_gives_up_its_surplus():
         (host := simulation.hosts[0]).set_disk_capacity(2**27)
 
         simulation.run_until(lambda: count_symbols(host, round_number) == LASTING_QUOTA, 120, "the deletion")
+
+
+def test_peer_that_skips_the_record_which_counts_it_still_writes_its_surplus():
+    """The others have space again, and lack the old rounds, when the peer returns."""
+    with run_fleet_with_bare_quorum("low disk") as (simulation, absent, _):
+        round_number = simulation.history.latest_round + 1
+        simulation.wait_for_round(round_number + RECENT_ROUND_COUNT - 1, simulation.hosts)
+        view = simulation.history.views[round_number + RECENT_ROUND_COUNT - 1]
+        skipping = next(
+            host
+            for host in simulation.list_other_hosts(absent)
+            if host.name not in view.hubs and not host.get_status().roles
+            if round_number in host.peer.components.store.recent_rounds
+        )
+        delay_commits(skipping)
+        simulation.wait_for_round(round_number + RECENT_ROUND_COUNT, simulation.list_other_hosts([skipping]))
+        assert has_bit(absent[0].ledger.record.live_peers, skipping.id)
+        skipping.kill()
+        run_rounds(simulation, 2)
+        for host in absent:
+            host.set_disk_capacity(None)
+            host.peer.components.symbol_keeper.can_fetch = lambda: False
+        run_rounds(simulation, 4)
+        skipping.start()
+        run_rounds(simulation, 3)
+
+        assert not any(count_symbols(host, round_number) for host in absent)
+        assert skipping not in simulation.list_round_replicas(round_number)
+        assert measure_margin(simulation, round_number) >= 0

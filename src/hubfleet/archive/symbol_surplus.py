@@ -6,6 +6,7 @@ round. They delete that *surplus* once a record shows that enough members have r
 """
 
 import logging
+from functools import partial
 
 from hubfleet.archive.archive import RECENT_ROUND_COUNT
 from hubfleet.archive.space import ArchiveSpace
@@ -42,19 +43,21 @@ class SymbolSurplus:
         self._update_safe_counts()
 
     def _update_safe_counts(self) -> None:
-        """After a start or a jump of the ledger, its latest record stands in for those that this peer has not seen."""
+        """After a start or a jump of the ledger, this peer has not seen the records that freed the earlier rounds.
+
+        Only the members that the latest record counts as complete surely have symbols of those.
+        """
         ledger, store = self._context.ledger, self._store
-        holder_count = ledger.expected_peers.bit_count() - ledger.record.body.unencoded_peer_count
-        safe_count = compute_safe_count(len(ledger.roster.members), holder_count)
+        body, live_count = ledger.record.body, ledger.expected_peers.bit_count()
+        compute_count = partial(compute_safe_count, len(ledger.roster.members))
         previous_round, self._freed_round = self._freed_round, ledger.round - RECENT_ROUND_COUNT
-        rounds = (
-            item
-            for item in (*store.recent_rounds, self._freed_round)
-            if previous_round < item <= self._freed_round
-        )
+        skipped_rounds = (item for item in store.recent_rounds if previous_round < item < self._freed_round)
+        new_counts = dict.fromkeys(skipped_rounds, compute_count(live_count - body.incomplete_peer_count))
+        if previous_round < self._freed_round:
+            new_counts[self._freed_round] = compute_count(live_count - body.unencoded_peer_count)
         self.safe_counts = {
             number: count
-            for number, count in (self.safe_counts | dict.fromkeys(rounds, safe_count)).items()
+            for number, count in (self.safe_counts | new_counts).items()
             if store.list_models(number) and count > self._symbols.get_retained_count(number)
         }
 
