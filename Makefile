@@ -9,7 +9,6 @@ SIMULATION_WORKERS ?= $(CORE_COUNT)
 ENVIRONMENT_WORKERS ?= $(shell echo $$(( $(CORE_COUNT) / 12 + 1 )))
 # Workers take one test at a time, in the order of tests/conftest.py. The report has the format of tests/durations.txt.
 PYTEST_OPTIONS := --dist load --maxschedchunk 1 --durations 0 --durations-min 30
-OPEN_SCENARIOS := tests/promise_check/test_open_scenarios.py
 
 # Without bytecode files, every process that a test starts compiles the package again.
 unexport PYTHONDONTWRITEBYTECODE
@@ -20,7 +19,7 @@ MAKEFLAGS += --jobs=2 --keep-going --output-sync=target
 $(info Each part prints its output when it ends, which takes several minutes.)
 endif
 
-.PHONY: run install-dev test test-real-time test-simulation test-open-scenarios test-adapters test-lowest lint benchmark
+.PHONY: run install-dev test test-real-time test-simulation test-adapters test-lowest lint benchmark
 
 run: $(VENV)/.installed
 	$(BIN)/hubfleet cluster up --peers 20 --rounds 10
@@ -30,15 +29,11 @@ install-dev: $(VENV)/.installed-dev
 test: test-real-time test-simulation
 
 test-real-time: install-dev
-	$(BIN)/pytest -n $(TEST_WORKERS) $(PYTEST_OPTIONS) --ignore tests/simulation --ignore $(OPEN_SCENARIOS)
+	$(BIN)/pytest -n $(TEST_WORKERS) $(PYTEST_OPTIONS) --ignore tests/simulation
 
 # These tests use one thread and virtual time, so the lowest priority cannot change their results.
 test-simulation: install-dev
 	nice -n 19 $(BIN)/pytest -n $(SIMULATION_WORKERS) $(PYTEST_OPTIONS) tests/simulation
-
-# These fail on some runs and are marked so. Read the summary: the exit status does not show their results.
-test-open-scenarios: install-dev
-	$(BIN)/pytest -n 2 -ra $(OPEN_SCENARIOS)
 
 # Flower pins older versions of some dependencies, so the adapters get an environment of their own.
 test-adapters:

@@ -574,6 +574,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A model of many tensors exceeded the documented memory](many-tensors-exceeded-the-memory.md)
 - [A momentum close to 1 overflowed the codes of a short piece](subtractive-code-overflow.md)
 - [A peer refused to start with the documented memory](refused-at-the-documented-memory.md)
+- [A peer that skipped a record wrote no surplus](skipped-record-left-no-surplus.md)
 - [A relay's own update goes to the next relay](relay-updates.md)
 - [A removal through the leaving peer reported too low a roster version](removal-reported-a-lower-version.md)
 - [A replica kept copying an update after its owner had returned](further-copy-after-a-pause.md)

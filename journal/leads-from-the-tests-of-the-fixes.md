@@ -6,7 +6,7 @@ These come from reading, unless a run is named. None is confirmed as a bug, and 
 | --- | --- |
 | Recovery | A stale copy at a former address may capture the dials of a site behind NAT |
 | Recovery | `--abandon-newer-history` undoes a removal that its survivors missed, [as it now says](recovery-undid-a-removal.md). A store that rejoined under an earlier release can keep [a round without voters](kept-proposal-without-voters.md) |
-| Symbols | A fleet that grows from 10 to 11 has no margin until the symbols arrive, which took 4 to 8 s in a run. A peer that skips a round may write no surplus. A round that is lost for good may keep later surpluses for ever. A full disk cannot truncate one |
+| Symbols | A fleet that grows from 10 to 11 has no margin until the symbols arrive, which took 4 to 8 s in a run. A round that is lost for good may keep later surpluses until a disk is low, since a record counts incomplete peers and not rounds. A full disk cannot truncate one. These two cost only space |
 | Rounds | After a restart of all peers, a second coordinator that missed the parent may exceed 600 s. In 2 of 13 rounds after two slow hubs, a run had 2 hubs instead of 4 |
 | Flower | The serverapp's code before `start` runs twice, with its side effects. A median of an all-integer model may pass the check |
 
