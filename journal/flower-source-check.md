@@ -38,6 +38,8 @@ The `serverapp` runs until it configures round 1. Its objects then exist, so a n
 
 No aggregation runs any more, so the probe, the bytecode search and the overlay that discarded synthetic checkpoints are deleted. Six known issues went with them.
 
+Of 30 further attempts to pass the first version, three did: a property's setter, a NumPy view, and a node count that was read back from `min_train_nodes`. They are refused now.
+
 ## What is still assumed
 
 - The code before the first round is not analysed, except for its use of the nodes. It builds the model, so it needs files, libraries and chance. Two runs must give the same messages, which shows a random seed but not a file that differs between boxes. That remains a known issue.

@@ -57,7 +57,10 @@ class ConfigInputs:
             raise ConfigurationError(f"{name} is neither plain data nor a function of the app, {_REASON}")
 
     def add_source(self, source: Source, ignored_nodes: Collection[ast.AST] = ()) -> None:
+        ignored_nodes = set(ignored_nodes)
         for node in iterate_nodes(source.body):
+            if isinstance(source.resolve_value(node), SCALAR_TYPES) and source.is_logged(node):
+                ignored_nodes |= set(ast.walk(node))
             if isinstance(node, ast.Import | ast.ImportFrom | ast.ClassDef):
                 source.refuse(node, "must be outside of the code that builds the config")
             if isinstance(node, ast.Name | ast.Attribute) and node not in ignored_nodes:
@@ -110,7 +113,7 @@ class ConfigInputs:
         elif type(value) in (list, tuple, set, frozenset):
             items = list(value)
         elif type(value) is np.ndarray and not value.dtype.hasobject:
-            items = []
+            items = [value.base]
         else:
             return False
         if type(value) not in (tuple, frozenset):

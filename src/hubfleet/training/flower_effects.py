@@ -154,6 +154,8 @@ class EffectChecker:
                 ]
             elif isinstance(value, FunctionType):
                 label = self.check_call(value, (), {}) if find_app_function(value) else None
+            elif isinstance(value, np.ndarray):
+                pending.append(value.base)
             elif not isinstance(value, CodeType | FrameType):
                 pending += [type(value), *gc.get_referents(value)]
             if label:
@@ -351,7 +353,7 @@ class _FunctionChecker:
                     source.refuse(
                         target, "is read by Flower or by the config, and no box runs this assignment"
                     )
-                if base and not _has_only_named_state(source.resolve_value(base)):
+                if base and not _is_plain_attribute(source.resolve_value(base), name):
                     self._refuse_label(target, self._visit(base))
                 if label:
                     checker.name_labels.setdefault(name, MODEL if label == _AGGREGATE else label)
@@ -365,8 +367,12 @@ def _is_aggregation(node: ast.AST) -> bool:
     return find_inherited_name(node) in ("aggregate_train", "aggregate_fit")
 
 
-def _has_only_named_state(owner: Any) -> bool:
-    """Return whether EffectChecker.names has each attribute of owner that decides the training."""
+def _is_plain_attribute(owner: Any, name: str) -> bool:
+    """Return whether an assignment changes only that attribute, which EffectChecker.names has if it matters."""
+    member = inspect.getattr_static(type(owner), name, None)
+    has_setter = hasattr(member, "__set__") and not inspect.ismemberdescriptor(member)
+    if has_setter or isinstance(type(owner).__setattr__, FunctionType):
+        return False
     return (
         isinstance(owner, ModuleType | type)
         or is_app_code(type(owner))

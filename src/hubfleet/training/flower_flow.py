@@ -25,7 +25,7 @@ from hubfleet.training.flower_source import (
 )
 
 _COMPUTED_PARAMETERS = ("server_round", "config")
-_WAITING_SETTINGS = ("min_available_nodes", "min_train_nodes", "min_evaluate_nodes", "num_sampled_clients")
+WAITING_SETTINGS = ("min_available_nodes", "min_train_nodes", "min_evaluate_nodes", "num_sampled_clients")
 """They do not change the result if every node trains and no noise is added."""
 _TRAINING_STEPS = ["configure_train", "send_and_receive", "aggregate_train", "update"]
 _ROUND_STEPS = [*_TRAINING_STEPS, "configure_evaluate", "send_and_receive", "aggregate_evaluate"]
@@ -175,9 +175,42 @@ class Override:
                         target
                     ):
                         pass
+                    case ast.For() if _is_uniform_config_change(parent, self._nodes):
+                        pass
                     case _ if not self._source.is_logged(node):
                         self._refuse(parent, "uses the messages")
         return self._forwarding_nodes
+
+
+def _is_uniform_config_change(loop: ast.For, function_nodes: Sequence[ast.AST]) -> bool:
+    """Recognize `for _, request in messages: request.config[KEY] = VALUE`, which no node count affects."""
+    if not isinstance(loop.target, ast.Tuple) or loop.orelse:
+        return False
+    names, requests = list_bound_names([loop.target]), []
+    for statement in loop.body:
+        match statement:
+            case (
+                ast.Assign(
+                    targets=[
+                        ast.Subscript(value=ast.Attribute(value=request, attr="config"), slice=ast.Constant())
+                    ],
+                    value=value,
+                )
+                | ast.Expr(
+                    value=ast.Call(
+                        func=ast.Attribute(value=ast.Attribute(value=request, attr="config"), attr="update"),
+                        args=[value],
+                        keywords=[],
+                    )
+                )
+            ) if not any(
+                isinstance(item, ast.Call | ast.Subscript | ast.NamedExpr) for item in ast.walk(value)
+            ):
+                requests.append(request)
+            case _:
+                return False
+    reads = (item for item in function_nodes if isinstance(item, ast.Name) and isinstance(item.ctx, ast.Load))
+    return [item for item in reads if item.id in names] == requests
 
 
 def _find_function(node: ast.AST) -> ast.AST:
@@ -217,7 +250,7 @@ def check_node_query(source: Source, node: ast.AST, names: Collection[str] = ())
     if source.is_logged(node):
         return
     match parent:
-        case ast.keyword(arg=name) if name in _WAITING_SETTINGS:
+        case ast.keyword(arg=name) if name in WAITING_SETTINGS:
             function = source.resolve_value(get_parent(parent).func)
             if isinstance(function, type) and function.__init__.__module__.startswith("flwr."):  # type: ignore[misc]
                 return

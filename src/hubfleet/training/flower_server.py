@@ -34,7 +34,7 @@ from hubfleet.errors import ConfigurationError
 from hubfleet.training import flower_strategies
 from hubfleet.training.fitting import describe_error
 from hubfleet.training.flower_effects import GRID, MODEL, EffectChecker, SkippedEvaluation
-from hubfleet.training.flower_flow import OwnLoop, check_node_query, list_later_nodes
+from hubfleet.training.flower_flow import WAITING_SETTINGS, OwnLoop, check_node_query, list_later_nodes
 from hubfleet.training.flower_schedule import (
     SCHEDULE_ROUND_COUNT,
     MessageTemplate,
@@ -109,7 +109,7 @@ class _ServerRun:
         self._replaced_names: list[str] = []
         """Of its methods that this process has replaced."""
         self._evaluate_functions: list[Any] = []
-        self._is_legacy = self._has_client_parameters = False
+        self._is_legacy = self._has_client_parameters = self._has_queried_nodes = False
         self._app_round_count = 0
 
     def run_app(self) -> NoReturn:
@@ -123,6 +123,8 @@ class _ServerRun:
 
     def _patch_flower(self) -> None:
         def get_attribute(strategy: Any, name: str) -> Any:
+            if name in WAITING_SETTINGS and self._has_queried_nodes and is_app_code(sys._getframe(1)):
+                self._refuse(f"it reads {name}, which depends on the nodes")
             value = object.__getattribute__(strategy, name)
             is_overridden = name == "start" and getattr(value, "__func__", None) is not start
             return partial(self._start, strategy, value) if is_overridden else value
@@ -144,6 +146,7 @@ class _ServerRun:
         with self._refuse_on_error():
             if is_app_code(frame):
                 check_node_query(*Source.from_frame(frame))
+                self._has_queried_nodes = True
             elif not _is_strategy_query(frame):
                 raise ConfigurationError(
                     f"it gets the nodes through {frame.f_code.co_name}, and a box has none"

@@ -21,7 +21,7 @@ SIGNATURES = {
     "configure_evaluate": "number, arrays, config, grid",
     "aggregate_train": "number, replies",
     "aggregate_evaluate": "number, replies",
-    "configure_fit": "number, parameters, manager",
+    "configure_fit": "server_round, parameters, client_manager",
     "aggregate_fit": "number, results, failures",
     "evaluate": "number, parameters",
     "initialize_parameters": "client_manager",
@@ -132,6 +132,12 @@ ACCEPTED_APPS = {
         "  print(float(reply.content['metrics']['train_loss']), reply.metadata.src_node_id)\nreturn SUPER"
     ),
     "own initialization": create_subclass(initialize_parameters="self.rate = 2\nreturn SUPER"),
+    "logged settings": create_subclass(
+        configure_train="log(20, f'{self.__class__.__name__} {self.fraction_train}')\nreturn SUPER"
+    ),
+    "same change of each config": create_subclass(
+        configure_fit="items = SUPER\nfor _, item in items: item.config['lr'] = 1 / server_round**2\nreturn items"
+    ),
     "logged rate": create_feedback(
         SCHEDULER, "scheduler.compute_rate(number)", "json.dumps([scheduler.rate])"
     ),
@@ -197,6 +203,32 @@ REFUSED_APPS = {
             "from flwr.serverapp.strategy.strategy_utils import sample_nodes",
         ),
         "gets the nodes through sample_nodes",
+    ),
+    "node count from a setting": (
+        create_main("config['lr'] = FedAvg(min_train_nodes=len(grid.get_node_ids())).min_train_nodes\nSTART"),
+        "reads min_train_nodes",
+    ),
+    "config for each client": (
+        create_subclass(
+            configure_fit="items = SUPER\nfor a, b in items: b.config['id'] = a.cid\nreturn items"
+        ),
+        "uses the messages",
+    ),
+    "counted clients": (
+        create_subclass(configure_fit="items = SUPER\nfor _ in items: self.rate += 1\nreturn items"),
+        "uses the messages",
+    ),
+    "view of an array": (
+        create_feedback("a = np.ones(3); b, c = a[:2], a[:1]", "float(b[0])", "c[0] = 2"),
+        "an input",
+    ),
+    "setter": (
+        create_feedback(
+            SCHEDULER + "Scheduler.loss = property(None, lambda self, _: self.step())",
+            "scheduler.rate",
+            "scheduler.loss = 1",
+        ),
+        "may change an input",
     ),
     "client count": (
         create_subclass(initialize_parameters="self.rate = len(client_manager)\nreturn SUPER"),
