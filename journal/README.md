@@ -565,6 +565,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - ["Down since" was minutes early, or named running boxes](outage-start-times.md)
 - [8-bit batches](eight-bit-batches.md)
 - [`error_bounds` understated a tensor with one changed value](errors-of-few-values.md)
+- [A chain of deltas that spanned two formats rebuilt another model](chain-spanned-two-formats.md)
 - [A damaged model was kept for readers that it could not serve](damaged-model-kept-for-readers.md)
 - [A dashboard request crashed a starting peer](dial-before-the-listener.md)
 - [A fifth fewer bytes at the same error](subtractive-dither.md)
@@ -578,6 +579,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A relay's own update goes to the next relay](relay-updates.md)
 - [A removal through the leaving peer reported too low a roster version](removal-reported-a-lower-version.md)
 - [A replica kept copying an update after its owner had returned](further-copy-after-a-pause.md)
+- [A rollback dropped a corrected statistic, also from the exports](rollback-dropped-a-statistic.md)
 - [A round closes without its last percent](last-percent.md)
 - [A rounded update exceeded `--max-update-norm` after a switch to `exact`](rounded-update-after-a-switch-to-exact.md)
 - [A site missed the candidate's heartbeat after a change of its parent](new-parent-in-the-heartbeat-tree.md)
@@ -601,10 +603,12 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [The chunk format](chunk-format.md)
 - [The CPU time of a box from its model to its update](update-passes.md)
 - [The fixed cost of a round](fixed-cost-of-a-round.md)
+- [The limits on 1,000 peers](limits-on-1000-peers.md)
 - [The roles of a large fleet](large-fleet-roles.md)
 - [The running sums ignored the memory limit](sums-ignored-the-memory-limit.md)
 - [The tail of a delta's spread](delta-spread.md)
 - [The timing of the hand-ins](hand-in-timing.md)
+- [The trial of another architecture ended a tie](trial-model-ended-a-tie.md)
 - [The two fastest sites could not reach each other](two-sites-without-a-route.md)
 - [Three coordinators passed a decided round among themselves](votes-after-an-abandoned-proposal.md)
 - [Three rules that `spec/` lacked](spec-of-priorities-damage-and-gossip.md)

@@ -17,6 +17,7 @@ from hubfleet.ledger.roster import Member, Settings
 from hubfleet.membership.bootstrap import sign_start_order
 from hubfleet.membership.changes import STAGING_STEP, UPLOAD_STEP
 from hubfleet.model.header import extract_header
+from hubfleet.model.ties import Tie
 from hubfleet.peer.peer import Peer
 from simulator.fleet import Fleet
 from simulator.host import Host
@@ -147,10 +148,12 @@ class Operator:
         via.loop.spawn_task(self._wait_for_outcome(via, request, skips_drain), "operator")
         return request
 
-    def set_model(self, via: Host, model: bytes, source_round: int | None = None) -> Request:
+    def set_model(
+        self, via: Host, model: bytes, source_round: int | None = None, ties: tuple[Tie, ...] = ()
+    ) -> Request:
         """Do what `hubfleet model set` does. via must have the latest roster."""
         fleet, ledger = self._fleet, via.ledger
-        model_format = ModelFormat(extract_header(model), fleet.genesis.statistics, ())
+        model_format = ModelFormat(extract_header(model), fleet.genesis.statistics, ties)
         replacement = Replacement(hashlib.sha256(model).digest(), len(model), model_format, source_round)
         signed = sign_change(ledger.roster, ledger.round, sign_as_admin, replacement=replacement)
         self._models[signed.data] = model

@@ -62,6 +62,21 @@ def test_export_keeps_the_statistics_that_init_has_added(tmp_path):
         set_model(fleet, "--file export.safetensors", ["norm.ema", "norm.mean"])
 
 
+def test_statistic_that_a_rollback_drops_is_named_and_stays_in_its_export(tmp_path):
+    original, extended = ["norm.ema", "norm.mean"], ["norm.ema", "norm.mean", "weight"]
+    with run_fleet(tmp_path, DECLARATION) as fleet:
+        set_model(fleet, "--file export.safetensors --statistics weight", extended)
+
+        _, errors = set_model(fleet, "--round 0", original)
+        assert "were statistics, and become parameters: weight" in errors
+
+        _, errors = set_model(fleet, "--file export.safetensors", extended)
+        assert "become statistics, as in an earlier round with the same header: weight" in errors
+
+        _, errors = set_model(fleet, "--round 0 --statistics weight", extended)
+        assert "weight" not in errors
+
+
 def test_header_above_the_size_of_a_change_can_be_restored(tmp_path):
     safetensors.numpy.save_file(TENSORS, tmp_path / "other.safetensors", DECLARATION)
     with run_fleet(tmp_path, DECLARATION | {"note": "x" * MAX_CHANGE_BYTES}) as fleet:

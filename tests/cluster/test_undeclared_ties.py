@@ -127,3 +127,13 @@ def test_export_keeps_the_ties_that_a_rollback_has_added(tied_fleet, tmp_path):
     assert read_current_ties(fleet) == set()
     commit(fleet, "model", "set", "--file", path)
     assert read_current_ties(fleet) == set()
+
+
+def test_tie_outlasts_a_model_that_lacks_one_of_its_tensors(tied_fleet, tmp_path):
+    (fleet, set_model), path = tied_fleet, tmp_path / "other.safetensors"
+    set_model("ab")
+    path.write_bytes(encode_weights(dict.fromkeys("ac", MATRIX), TensorKinds(()).encode_metadata()))
+    commit(fleet, "model", "set", "--file", path)
+    path.write_bytes(encode_weights(dict.fromkeys("ab", MATRIX)))
+    commit(fleet, "model", "set", "--file", path)
+    assert read_current_ties(fleet) == {create_tie("ab")}

@@ -21,6 +21,7 @@ from hubfleet.model.header import extract_header, is_float_dtype, parse_header
 from hubfleet.model.kinds import (
     DECLARATION_KEY,
     TensorKinds,
+    match_statistics,
     read_declaration,
     resolve_kinds,
     select_intact_ties,
@@ -45,28 +46,33 @@ def set_model(
     ] = False,
 ) -> None:
     """Make an earlier round or a file the next round's model. Updates for the current model are rejected."""
-    if (source_round is None) == (path is None) or (statistics and not path):
-        raise ConfigurationError("give either --round, or --file with any --statistics")
+    if (source_round is None) == (path is None):
+        raise ConfigurationError("give either --round or --file")
     client, genesis = command.client, command.admin.read_genesis()
     model = read_model_file(path) if path else client.get_model_file(source_round or 0)
     ledger = command.ledger
     current = ledger.find_model_format(genesis)
     rounds = (0, *ledger.roster.replacement_rounds)[::-1]
+    formats = {number: ledger.find_model_format(genesis, number) for number in rounds}
     if source_round is None:
         validate_model(model)
-        formats = ((number, ledger.find_model_format(genesis, number)) for number in rounds)
         header = extract_header(model)
-        format_round, earlier = next((item for item in formats if item[1].header == header), (None, None))
-        model_format = _resolve_format(model, statistics or [], current, earlier)
+        same_header = {number: item for number, item in formats.items() if item.header == header}
+        format_round, earlier = next(iter(same_header.items()), (None, None))
+        model_format = _resolve_format(model, statistics or [], current, same_header.values())
+        latest_format = _resolve_format(model, statistics or [], current, [earlier] if earlier else [])
+        if inherited := _get_statistics(model_format) - _get_statistics(latest_format):
+            print_warning(
+                "these tensors become statistics, as in an earlier round with the same header: "
+                f"{escape_text(format_list(sorted(inherited)))}; to prevent that, change the file's metadata"
+            )
     else:
-        format_round, earlier = (
-            source_round,
-            (model_format := ledger.find_model_format(genesis, source_round)),
+        format_round, earlier = source_round, ledger.find_model_format(genesis, source_round)
+        model_format = (
+            _add_statistics(earlier, match_statistics(model, statistics)) if statistics else earlier
         )
     if not (allow_untied or (path and _has_declaration(model))):
-        model_format = _add_ties(
-            model, model_format, (ledger.find_model_format(genesis, item) for item in rounds)
-        )
+        model_format = _add_ties(model, model_format, formats.values())
     elif earlier and not allow_untied:  # The header of an export lacks the ties that a rollback has added.
         declared_format, model_format = model_format, _add_ties(model, model_format, [earlier])
         if model_format != declared_format:
@@ -77,7 +83,7 @@ def set_model(
     layout, sha256 = model_format.create_layout(), hashlib.sha256(model).digest()
     stored_format = format_round if format_round is not None and model_format == earlier else model_format
     replacement = Replacement(sha256, len(model), stored_format, source_round)
-    if path and (dropped := _list_dropped_statistics(model, current, model_format)):
+    if dropped := _list_dropped_statistics(model, current, model_format):
         print_warning(
             f"these tensors were statistics, and become parameters: {escape_text(format_list(dropped))}; "
             "to keep them, repeat the command with --statistics"
@@ -97,7 +103,7 @@ def set_model(
     print(
         f"Round {round_number} has the model of {path or f'round {source_round}'} (SHA-256 {sha256.hex()})."
     )
-    if path or model_format != earlier:
+    if path or model_format != current:
         print_kinds(layout.kinds)
     if ledger.roster.pins:
         print("Pinned boxes keep their round until `hubfleet model pin` or `hubfleet model unpin`.")
@@ -122,20 +128,33 @@ def _has_declaration(header: bytes) -> bool:
 
 
 def _add_ties(model: bytes, model_format: ModelFormat, formats: Iterable[ModelFormat]) -> ModelFormat:
-    """Keep the ties of the latest declaration about the tensors of model, if its values have them.
+    """Keep each tie of formats that the values of model have, unless a later declaration about its tensors omits it.
 
-    model may be from before that declaration, and untied copies would be rounded apart. formats begins with the latest.
+    model may be from before the tie, and untied copies would be rounded apart. formats begins with the latest.
     """
-    names = {tensor.name for tensor in parse_header(model).tensors}
-    for item in formats:
-        is_related = any(tensor.name in names for tensor in parse_header(item.header).tensors)
-        if is_related and (item.ties or _has_declaration(item.header)):
-            ties = merge_ties(model_format.ties, select_intact_ties(item.ties, model))
-            if ties == model_format.ties:
-                break
-            kinds = TensorKinds(ties=ties).extend_statistics(model_format.create_layout().statistics)
-            return ModelFormat(model_format.header, kinds.statistics, ties)
-    return model_format
+    ties, declared_names = model_format.ties, list[set[str]]()
+    for item in dict.fromkeys(formats):
+        valid_ties = [
+            tie
+            for tie in item.ties
+            if not any(names.issuperset(view.name for view in tie) for names in declared_names)
+        ]
+        if valid_ties:
+            ties = merge_ties(ties, select_intact_ties(valid_ties, model))
+        if item.ties or _has_declaration(item.header):
+            declared_names.append({tensor.name for tensor in parse_header(item.header).tensors})
+    if ties == model_format.ties:
+        return model_format
+    return _add_statistics(ModelFormat(model_format.header, (), ties), _get_statistics(model_format))
+
+
+def _get_statistics(model_format: ModelFormat) -> frozenset[str]:
+    return model_format.create_layout().statistics
+
+
+def _add_statistics(model_format: ModelFormat, names: Iterable[str]) -> ModelFormat:
+    kinds = TensorKinds(ties=model_format.ties).extend_statistics(_get_statistics(model_format).union(names))
+    return ModelFormat(model_format.header, kinds.statistics, kinds.ties)
 
 
 def _select_float_tensors(model: bytes, names: frozenset[str]) -> set[str]:
@@ -145,21 +164,19 @@ def _select_float_tensors(model: bytes, names: frozenset[str]) -> set[str]:
 
 
 def _list_dropped_statistics(model: bytes, current: ModelFormat, new: ModelFormat) -> list[str]:
-    return sorted(
-        _select_float_tensors(model, current.create_layout().statistics - new.create_layout().statistics)
-    )
+    return sorted(_select_float_tensors(model, _get_statistics(current) - _get_statistics(new)))
 
 
 def _resolve_format(
-    model: bytes, patterns: list[str], current: ModelFormat, earlier: ModelFormat | None
+    model: bytes, patterns: list[str], current: ModelFormat, same_header: Iterable[ModelFormat]
 ) -> ModelFormat:
     """A file that declares no statistics keeps those of current, since its tensors may be an edited export.
 
-    earlier is the latest format with the header of model. That header lacks what --statistics has added to it.
+    same_header has the formats with the header of model, which lacks what --statistics has added to any of them.
     """
     kinds = resolve_kinds(model, patterns)
-    if earlier:
-        kinds = kinds.extend_statistics(earlier.create_layout().statistics)
+    for item in set(same_header):
+        kinds = kinds.extend_statistics(_get_statistics(item))
     if read_declaration(model).statistics is None:
-        kinds = kinds.extend_statistics(_select_float_tensors(model, current.create_layout().statistics))
+        kinds = kinds.extend_statistics(_select_float_tensors(model, _get_statistics(current)))
     return ModelFormat(extract_header(model), kinds.statistics, kinds.ties)

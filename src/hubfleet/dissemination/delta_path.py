@@ -108,7 +108,8 @@ class DeltaPaths:
         whole_cost, paths = self.measure_cost(Target.from_record(record)), []
         round_number, model, cost = record.round, record.body.model, Cost(0, 0)
         targets: tuple[Target, ...] = ()
-        while round_number > self._server.held_round:
+        # A delta from before a replacement may have another format, even if the replacement has the same bytes.
+        while round_number > max(self._server.held_round, self._context.roster.last_replacement_round - 1):
             step = self._find_step(round_number, record)
             if step is None or step.model.sha256 != model.sha256:
                 self._request_steps(round_number)

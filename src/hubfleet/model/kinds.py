@@ -107,10 +107,19 @@ def resolve_kinds(model: Buffer, patterns: Sequence[str] = ()) -> TensorKinds:
     Raises ConfigurationError.
     """
     declared, tensors = read_declaration(model), decode_file(model)
-    float_names = sorted(name for name, tensor in tensors.items() if is_float_dtype(tensor.dtype))
     statistics = []
     if declared.statistics is None:
-        statistics = [*find_statistics(tensors), *filter(is_mask_name, float_names)]
+        masks = (
+            name for name, tensor in tensors.items() if is_float_dtype(tensor.dtype) and is_mask_name(name)
+        )
+        statistics = [*find_statistics(tensors), *masks]
+    return declared.extend_statistics([*statistics, *match_statistics(model, patterns)])
+
+
+def match_statistics(model: Buffer, patterns: Sequence[str]) -> list[str]:
+    """Return the floating-point tensors that patterns name. Raises ConfigurationError if one names none."""
+    float_names = sorted(name for name, tensor in decode_file(model).items() if is_float_dtype(tensor.dtype))
+    statistics = []
     for pattern in patterns:
         if not (matches := [name for name in float_names if name == pattern or fnmatchcase(name, pattern)]):
             raise ConfigurationError(
@@ -118,7 +127,7 @@ def resolve_kinds(model: Buffer, patterns: Sequence[str] = ()) -> TensorKinds:
                 f"the model has {format_list(float_names) or 'none'}"
             )
         statistics += matches
-    return declared.extend_statistics(statistics)
+    return statistics
 
 
 def select_intact_ties(ties: Iterable[Tie], model: Buffer) -> tuple[Tie, ...]:

@@ -218,13 +218,17 @@ def load_model(
 
 
 def _rebuild_model(files: StoreFiles, manifest: ModelManifest, chain: Sequence[DeltaFile]) -> memoryview:
-    first = read_trailer(files, chain[0])
-    model = load_model(files, chain[0].parent_key, first.step.parent, ())
-    layout = Layout(extract_header(model), first.kinds.statistics, first.kinds.ties)
+    """A replacement of a model by its own bytes can change the kinds within a chain."""
+    model = load_model(files, chain[0].parent_key, read_trailer(files, chain[0]).step.parent, ())
+    layout, kinds = None, None
     try:
         for item in chain:
-            if not (delta := read_trailer(files, item).step.delta).chunk_digests:
+            trailer = read_trailer(files, item)
+            if not (delta := trailer.step.delta).chunk_digests:
                 continue
+            if layout is None or trailer.kinds != kinds:
+                kinds = trailer.kinds
+                layout = Layout(extract_header(model), kinds.statistics, kinds.ties)
             codec = ChunkCodec(layout, delta.chunk_size)
             adder = ModelAdder(layout, model, item.round, is_verified=False)
             for index, chunk in enumerate(files.iterate_chunks(item.name, delta)):
