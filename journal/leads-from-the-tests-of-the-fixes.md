@@ -4,7 +4,7 @@ These come from reading, unless a run is named. None is confirmed as a bug, and 
 
 | area | lead |
 | --- | --- |
-| Recovery | A stale copy at a former address may capture the dials of a site behind NAT |
+| Recovery | A stale copy at a former address may capture the dials of a site behind NAT until it stops, since a found address is kept while it answers. The simulator cannot run two copies of one peer |
 | Recovery | `--abandon-newer-history` undoes a removal that its survivors missed, [as it now says](recovery-undid-a-removal.md). A store that rejoined under an earlier release can keep [a round without voters](kept-proposal-without-voters.md) |
 | Symbols | A fleet that grows from 10 to 11 has no margin until the symbols arrive, which took 4 to 8 s in a run. A round that is lost for good may keep later surpluses until a disk is low, since a record counts incomplete peers and not rounds. A full disk cannot truncate one. These two cost only space |
 | Rounds | After a restart of all peers, a second coordinator that missed the parent may exceed 600 s. In 2 of 13 rounds after two slow hubs, a run had 2 hubs instead of 4 |

@@ -24,5 +24,5 @@ That last test, and `test_control_traffic_of_short_rounds_leaves_a_slow_site_tim
 Control traffic takes about 30% of that site's downlink. `KeepRounds` alone takes 5.4 of its 50 kB/s, and the responses to requests 3.6, which makes them the next thing to cut.
 
 ## `capacity/sweep-70-percent` stays open
-Seed 7 now passes with 0.806 for a limit of 0.8, but only through other sample counts: nothing has removed its cause. Seeds 0 to 10 give 0.81 to 0.85, and seed 11 gives 0.64, with disseminations of 26 to 32 s.
+Seed 7 now passes with 0.806 for a limit of 0.8, but only through other sample counts: nothing has removed its cause. Seeds 0 to 10 give 0.81 to 0.85, and seed 11 gives 0.64, with disseminations of 26 to 32 s, or 0.86 with `--no-update-limits`.
 A capped update needs a coefficient of its own, and so a second upload, because the cap follows from the counts of the whole round. A relay could apply the cap itself only if that came from the previous record, which changes the formula. That was not tried.
