@@ -33,6 +33,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A short collect timeout was ignored](short-collect-timeout.md)
 - [A site with a slow uplink stayed a hub](hub-with-a-slow-uplink.md)
 - [A slow round without a failover missed P5](slow-round-without-a-failover.md)
+- [A slow source used half of its uplink at a round trip of 600 ms](slow-source-at-a-long-round-trip.md)
 - [A start waited for the dirty data of other programs](start-waited-for-other-programs.md)
 - [A stop signal killed a starting peer](stop-signal-during-start-up.md)
 - [A voted round blocked the rollback of a model that exceeded some boxes' memory](voted-round-blocked-a-rollback.md)

@@ -8,6 +8,8 @@ A peer now waits at least 1.5 times as long as its own latest imports took, up t
 **In several sites.** Three fast sites each asked a majority on 128 kbit/s for two random chunks of 8, in three waves of 22 s, for a delta of 28 s. Now each site begins with its own share of the chunks,
 and asks for 2 s of that uplink at a time, or one chunk. The longest lag went from over 60 s to 51 s, and for seed 2000000147 from 53 to 39 s.
 
+The count of chunks was first rounded up. Six requests of 1.7 s then took longer than a later rank waits, and seed 2000001083 missed its first catch-up. It is now rounded to the nearest.
+
 **Not built.** A queue at the source. Its readers would time out in it, and a refusal is retried every 50 ms, which would fill such a link.
 
 **Cost.** A single reader of a slow majority leaves its uplink idle for one round trip in each chunk of over 2 s.

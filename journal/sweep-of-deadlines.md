@@ -13,3 +13,28 @@
 
 A fleet is redrawn until `iterate_warnings` is silent, and a change of the members is skipped if it would warn. All checkers run. A command may take 600 s, its default timeout, instead of the 90 s of the other runs:
 the hand-over of a removal sends whole models over these links.
+
+## Counts
+
+Seeds are offsets from 2000000000. Each run was ended after a fixed time, which drops the few seeds in progress, and those tend to be the costly ones. A change of a warning can redraw a seed's fleet.
+
+| code | first seed | runs | missed P4 | missed P5 | command too slow |
+| --- | --- | --- | --- | --- | --- |
+| Before the fixes | 0 | 190 | 7 | 0 | 3, at 90 s |
+| 98b91c0d | 140 | 59 | 2, both among those 7 | 0 | 0 |
+| With the wait of changes | 200 | 86 | 1 | 0 | 0 |
+| 994a8a05, with measured thin links | 300 | 55 | 0 | 0 | 1 |
+| e0eb8942, and minutes later | 1000, 2000, 3000 | 194 | 1 | 0 | 0 |
+| With smaller requests to a slow majority | 4000 | 127 | 1 | 0 | 0 |
+
+Six of the first seven misses, and the three later ones, are traced in: [an outage during a download](every-peer-imported-after-an-outage.md), [a slow majority's uplink](importers-divided-a-slow-uplink.md),
+[changes during a download](changes-wait-for-a-catch-up.md), [duplicate imports](duplicate-imports-on-a-slow-link.md), [a removed box](removed-box-filled-a-thin-link.md), [a long round trip](slow-source-at-a-long-round-trip.md), and below. The seventh, 184, passed with those fixes.
+The margin is thin: seeds 145, 1021 and 1090 pass with lags of 55 to 59 s. No sweep has run after the fix for the long round trip, and no real processes have run these fleets.
+
+## Open
+
+**Seed 1083 breaks P4.** A majority of 9 on 128 kbit/s needs 28 s per model, and three fast sites return. Smaller requests fixed the first catch-up. But the next round, that of a removal, still has its hubs in that site,
+and its export shares the uplink with uploads and forwarded requests, so it takes just over 60 s. Not tried: pausing a slow majority's uploads while it exports, which needs that state in the plan.
+
+**Seed 312 breaks neither promise.** At a round trip of 600 ms, a site with a busy uplink fetches archive copies at 2 of its 100 Mbit/s, so the hand-over of a removal takes over 600 s.
+Not counting the round trip as a queue in the repair's backoff changed nothing. The requests have the least size, so the pacer's window probably never grows.

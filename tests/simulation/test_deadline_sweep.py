@@ -8,13 +8,27 @@ from simulator.deadlines.fleets import draw_config, get_model_bytes
 from simulator.deadlines.runner import run_deadline_seed
 
 FIRST_SEED = 2_000_000_000
-REGRESSION_OFFSETS = (25, 120, 147, 178, 235)
+REGRESSION_OFFSETS = (25, 120, 147, 178, 235, 4073)
 """Each has failed once. See journal/sweep-of-deadlines.md."""
 
 
 @pytest.mark.parametrize("seed", [FIRST_SEED + offset for offset in (2, 5, 6, 8, *REGRESSION_OFFSETS)])
 def test_fleet_without_a_warning_meets_its_deadlines(seed):
     result = run_deadline_seed(seed)
+
+    assert result.violation is None, result
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="archive copies arrive at 2 of 100 Mbit/s")
+def test_removal_hands_over_its_rounds_in_10_minutes_at_a_round_trip_of_600_ms():
+    result = run_deadline_seed(FIRST_SEED + 312)
+
+    assert result.violation is None, result
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="uploads share the uplink with the export")
+def test_fast_sites_follow_a_majority_on_the_thinnest_link_after_a_removal():
+    result = run_deadline_seed(FIRST_SEED + 1083)
 
     assert result.violation is None, result
 

@@ -169,7 +169,11 @@ class Download:
         extra_count = any(
             self._get_request_limit(item) > MAX_REQUESTS_PER_SOURCE for item in sources if sources[item]
         )
-        while pacer.has_room(self._priority, extra_count):
+        # The delay of a slow source shrinks the window, and two requests then leave its uplink idle for a round trip.
+        has_slow_path = pacer.has_latency and any(
+            self._has_slow_link(item) for item in sources if sources[item]
+        )
+        while pacer.has_room(self._priority, max(extra_count, MAX_REQUESTS_PER_SOURCE * has_slow_path)):
             for source in sources if self._overdue_fetches or self._is_hedging else ():
                 sources[source] &= ~self._duplicates.get_excluded_chunks(source, now)
             # A chunk that the site already has does not wait for another site, whose connection may be in backoff.
@@ -220,7 +224,8 @@ class Download:
         if self._has_slow_link(source):  # Its site's other peers share that link.
             roster = self._context.roster
             counts = (self._request_counts[item] for item in roster.by_site[roster.by_id[source].site])
-            return int(sum(counts) < MAX_REQUESTS_PER_SOURCE)
+            has_latency = self._context.transfer_engine.get_downlink(source).has_latency
+            return int(sum(counts) < MAX_REQUESTS_PER_SOURCE * (1 + has_latency))
         is_unmeasured = self._is_committed and not self._duplicates.is_measured(source)
         if is_unmeasured or source in self._slow_sources:
             return 1

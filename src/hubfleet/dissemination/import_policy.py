@@ -305,7 +305,7 @@ class ImportPolicy:
             return remote
         needed = missing & functools.reduce(operator.or_, map(remote.__getitem__, exporters))
         window_bytes = EXPORT_WINDOW_SECONDS * self.get_rate(exporters[0])
-        count = math.ceil(window_bytes * STEP_CHUNK_COUNT / self._step_bytes)
+        count = max(1, round(window_bytes * STEP_CHUNK_COUNT / self._step_bytes))
         window = make_bitmap([index for index in self._export_order if has_bit(needed, index)][:count])
         return remote | {peer_id: remote[peer_id] & window for peer_id in exporters}
 

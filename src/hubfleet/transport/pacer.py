@@ -60,10 +60,14 @@ class Pacer:
         return int(min(self._max_request_bytes, self.window_bytes / 4))
 
     @property
+    def has_latency(self) -> bool:
+        """Whether the round trip alone takes over half of TARGET_DELAY."""
+        return TARGET_DELAY / 2 < self._min_round_trip_seconds <= MAX_ROUND_TRIP_SECONDS
+
+    @property
     def is_latency_bound(self) -> bool:
         """Whether requests have their largest size, and still spend most of their time on the round trip."""
-        has_latency = TARGET_DELAY / 2 < self._min_round_trip_seconds <= MAX_ROUND_TRIP_SECONDS
-        return has_latency and self.request_bytes >= MAX_REQUEST_BYTES
+        return self.has_latency and self.request_bytes >= MAX_REQUEST_BYTES
 
     @property
     def has_queue(self) -> bool:
