@@ -12,6 +12,8 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import msgspec
 
 from hubfleet.ledger.genesis import Genesis
+from hubfleet.ledger.head import encode_head
+from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Member, Roster, Settings
 from hubfleet.model.files import encode_weights
 from tests.cluster.workload import WorkloadFactory, create_tensors
@@ -63,9 +65,10 @@ def test_memory_and_requests_are_bounded(create_workload: WorkloadFactory) -> No
     roster = Roster(
         tuple(Member(index, item, "site", "unused:1") for index, item in enumerate(NAMES)), Settings()
     )
+    genesis = Genesis.create(b"fleet", roster, MODEL)
     bodies = {
         "status": msgspec.json.encode(status),
-        "ledger": msgspec.msgpack.encode(Genesis.create(b"fleet", roster, MODEL)),
+        "head": encode_head(Ledger.from_genesis(genesis), 0),
         "model": MODEL,
         "holders": msgspec.json.encode({"holders": NAMES[:5]}),
         "symbols": msgspec.json.encode({"symbol_count": len(NAMES), "margin": 945}),
