@@ -43,6 +43,7 @@ FIXTURE_NAMES = [
     "store-v7",
     "store-v8",
     "store-v9",
+    "store-v10",
 ]
 RECOVERED_FIXTURE_NAMES = [
     "store-v4-recovered",
@@ -51,6 +52,7 @@ RECOVERED_FIXTURE_NAMES = [
     "store-v7-recovered",
     "store-v8-recovered",
     "store-v9-recovered",
+    "store-v10-recovered",
 ]
 MOVE_FIXTURE_NAMES = ["store-v4-moved", "store-v4-unused"]
 """Those of test_moved_fleets."""

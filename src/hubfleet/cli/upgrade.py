@@ -22,7 +22,7 @@ def upgrade_fleet(command: ChangeCommand, version: Annotated[str, typer.Argument
     """Restart every box into VERSION, once a quorum and half of the rest have staged it. This cannot be undone."""
     if (release := Release.parse(version)) is None or not any(release):
         raise ConfigurationError(
-            f"VERSION must be MAJOR.MINOR.PATCH above 0.0.0, such as 0.5.0, not {version!r}"
+            f"VERSION must be MAJOR.MINOR.PATCH above 0.0.0, such as 0.6.0, not {version!r}"
         )
     round_number, unready = None, list[str]()
     steps = [b"", *(entry.signed.decode().upgrade for entry in command.ledger.admin_changes)]

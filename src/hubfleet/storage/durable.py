@@ -17,7 +17,7 @@ logger = logging.getLogger(__name__)
 
 ValueT = TypeVar("ValueT")
 
-STORE_VERSION = 9
+STORE_VERSION = 10
 MIN_STORE_VERSION = 1
 TEMPORARY_SUFFIX = ".tmp"
 _DAMAGE_ERRORS = (errno.ENOENT, errno.EISDIR, errno.ENOTDIR, errno.EIO, errno.EBADMSG, errno.EUCLEAN)

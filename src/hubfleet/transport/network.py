@@ -5,7 +5,7 @@ from typing import NamedTuple, Protocol
 
 from hubfleet.runtime.buffers import Buffer
 
-WIRE_VERSION = 12
+WIRE_VERSION = 13
 MAX_HEADER_BYTES = 8 * 2**20
 MAX_PAYLOAD_BYTES = 4 * 2**20
 SMALL_SEGMENT_BYTES = 536  # TCP's default without an MSS option (RFC 9293).
