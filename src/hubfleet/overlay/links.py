@@ -132,13 +132,17 @@ class Links:
         """Return the next hop towards target while there is no quorum contact, and so perhaps no coordinator."""
         return self._partition.find_next_hop(target) if self._scan.is_running else None
 
-    async def wait_for_routes(self) -> None:
-        """Return once outbound-only peers have had two scans to reconnect, unless a quorum is still in contact."""
+    async def wait_for_routes(self, start_time: float) -> None:
+        """Give outbound-only peers two scans to reconnect, unless a quorum is still in contact.
+
+        They count from start_time, since a box or its link may just have returned, or from a later isolation.
+        """
         settings = self._context.settings
         if not self._scan.is_running:
             await asyncio.sleep(3 * settings.failure_timeout)  # An outdated quorum contact expires meanwhile.
+        scan_time = max(self._scan.start_time, start_time if self._scan.is_running else -math.inf)
         await asyncio.sleep(
-            self._scan.start_time + 2 * SCAN_HEARTBEATS * settings.catch_up_heartbeat_interval - get_time()
+            scan_time + 2 * SCAN_HEARTBEATS * settings.catch_up_heartbeat_interval - get_time()
         )
 
     def may_have_only_path(self) -> bool:

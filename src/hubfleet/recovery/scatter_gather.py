@@ -38,7 +38,7 @@ async def poll_members(
     silent = [peer_id for peer_id in peer_ids if peer_id not in reports]
     send_probe = partial(context.messenger.call, request=Probe(b""), response_type=bytes)
     if undialable := [peer_id for peer_id in silent if not context.is_dialable(peer_id)]:
-        await components.links.wait_for_routes()
+        await components.links.wait_for_routes(start_time)
     probed = await collect_responses(undialable, send_probe, MAX_CONCURRENT_REQUESTS)
     running = [
         item for item in silent if item in probed or handshake_times.get(item, -math.inf) >= start_time
