@@ -86,9 +86,10 @@ def test_two_slow_clients_of_one_slot_both_finish_beside_a_fast_one(monkeypatch)
         slots = RequestSlots(1)
 
         async def transfer_with_retries(seconds):
+            retry_key = object()
             for _ in range(20):
                 with contextlib.suppress(UnavailableError):
-                    async with slots.acquire(mock.Mock()) as slot:
+                    async with slots.acquire(mock.Mock(), retry_key) as slot:
                         return await slot.wait_for_client(asyncio.sleep(seconds, "done"))
 
         transfers = asyncio.gather(transfer_with_retries(0.5), transfer_with_retries(0.5))
@@ -152,9 +153,10 @@ def test_two_slow_clients_finish_beside_three_long_transfers(monkeypatch):
         slots = RequestSlots(4)
 
         async def transfer_with_retries():
+            retry_key = object()
             for _ in range(20):
                 with contextlib.suppress(UnavailableError):
-                    async with slots.acquire(mock.Mock()) as slot:
+                    async with slots.acquire(mock.Mock(), retry_key) as slot:
                         return await slot.wait_for_client(asyncio.sleep(0.5, "done"))
 
         async with slots.acquire(mock.Mock()), slots.acquire(mock.Mock()), slots.acquire(mock.Mock()):

@@ -1,7 +1,6 @@
 """The handlers of the HTTP API. docs/reference.md describes each route."""
 
 import asyncio
-import json
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import lru_cache
@@ -12,6 +11,7 @@ from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_l
 
 from hubfleet.api.metrics import RoundMetrics
 from hubfleet.api.routes.bodies import STALL_TIMEOUT_SECONDS, create_json_response
+from hubfleet.api.routes.model_download import ModelDownload
 from hubfleet.api.routes.parameters import (
     MAX_ROUND_NUMBER,
     parse_integer,
@@ -20,11 +20,8 @@ from hubfleet.api.routes.parameters import (
     parse_wait_seconds,
     read_query,
 )
-from hubfleet.api.routes.slots import RequestSlots, Slot, release_tracebacks
+from hubfleet.api.routes.slots import RequestSlots, Slot
 from hubfleet.api.schema import (
-    CONFIG_HEADER,
-    OMIT_CONFIG_HEADER,
-    RECORD_HASH_HEADER,
     Acknowledgement,
     BadRequestError,
     BodyTooLargeError,
@@ -52,7 +49,6 @@ MAX_CONCURRENT_QUERIES = 16
 """Of requests for a record, and separately for the state of an update. Both may ask other peers."""
 _PREFIX_BYTES = 64 * 2**10
 """An upload takes a slot only once this much of its body has arrived."""
-_WRITE_CHUNK_BYTES = 2**20
 
 
 class Routes:
@@ -136,25 +132,8 @@ class Routes:
             return create_json_response(Restoration(is_restored))
 
     async def get_model(self, request: web.Request) -> web.StreamResponse:
-        round_number = _parse_round(request)
-        slots = self._download_slots if self._peer.has_model(round_number) else self._fetch_slots
-        async with slots.acquire(request) as slot:
-            model = memoryview(await self._peer.get_model(round_number))
-            response = web.StreamResponse(headers={"Content-Type": "application/octet-stream"})
-            response.content_length = len(model)
-            if OMIT_CONFIG_HEADER not in request.headers:
-                response.headers[CONFIG_HEADER] = json.dumps(self._peer.get_config(round_number))
-            if record_hash := self._peer.find_record_hash(round_number):
-                response.headers[RECORD_HASH_HEADER] = record_hash.hex()
-            try:
-                await response.prepare(request)
-                for start in range(0, len(model), _WRITE_CHUNK_BYTES):
-                    await slot.wait_for_client(response.write(model[start : start + _WRITE_CHUNK_BYTES]))
-            except (UnavailableError, ConnectionError) as error:
-                release_tracebacks(error)
-                if request.transport is not None:
-                    request.transport.abort()
-            return response
+        download = ModelDownload(self._peer, request, _parse_round(request))
+        return await download.send_model(self._download_slots, self._fetch_slots)
 
     async def submit_update(self, request: web.Request) -> web.Response:
         query = read_query(request, ("base_round", "sample_count", "metrics", "base_record_hash"))
@@ -176,7 +155,8 @@ class Routes:
         prefix = bytearray()
         while len(prefix) < _PREFIX_BYTES and (chunk := await _read_chunk(request, Slot())):
             prefix += chunk
-        async with self._upload_slots.acquire(request) as slot:
+        retry_key = hash((request.path_qs, bytes(prefix[:_PREFIX_BYTES])))
+        async with self._upload_slots.acquire(request, retry_key) as slot:
             with self._explain_replacement(base_round):
                 vector = await asyncio.to_thread(
                     layout.decode_delta_file,

@@ -1,8 +1,7 @@
 """Bounds the concurrent requests of one kind, so that they can starve neither the peer nor each other."""
 
 import asyncio
-import math
-from collections.abc import AsyncIterator, Awaitable
+from collections.abc import AsyncIterator, Awaitable, Hashable
 from contextlib import asynccontextmanager
 from typing import TypeVar
 
@@ -10,6 +9,7 @@ from aiohttp import web
 
 from hubfleet.api.schema import RequestTimeoutError
 from hubfleet.errors import UnavailableError
+from hubfleet.runtime.lru_cache import LruCache
 from hubfleet.runtime.tasks import Signal, get_time
 
 ResultT = TypeVar("ResultT")
@@ -18,6 +18,12 @@ QUEUE_TIMEOUT_SECONDS = 30.0
 """A queued request is refused once no request has received a slot for this long."""
 PREEMPTION_SECONDS = 2.0
 """How long, in total, the newest slot may wait for its client while other requests are queued."""
+MAX_RETRY_KEY_COUNT = 1024
+"""Twice the API's connections."""
+
+
+class PreemptedError(UnavailableError):
+    """The slot has waited too long for its client while another request was queued."""
 
 
 def release_tracebacks(error: BaseException | None) -> None:
@@ -37,10 +43,10 @@ class Slot:
         self._client_seconds = 0.0
         self._wait_start_time = 0.0
         self._timeout: asyncio.Timeout | None = None
-        self._is_preempted = False
+        self.is_preempted = False
 
     async def wait_for_client(self, operation: Awaitable[ResultT], timeout: float | None = None) -> ResultT:
-        """Await a read from or a write to the client. Raises RequestTimeoutError or UnavailableError.
+        """Await a read from or a write to the client. Raises RequestTimeoutError or PreemptedError.
 
         A write needs no timeout, since the server aborts a connection whose output makes no progress.
         """
@@ -49,35 +55,27 @@ class Slot:
             async with asyncio.timeout(timeout) as self._timeout:
                 return await operation
         except TimeoutError:
-            if self._is_preempted:
-                raise UnavailableError("the body arrives slowly while other requests are queued") from None
+            if self.is_preempted:
+                raise PreemptedError("the body arrives slowly while other requests are queued") from None
             raise RequestTimeoutError(f"no body bytes arrived for {timeout:g} s") from None
         finally:
             self._timeout = None
             self._client_seconds += get_time() - self._wait_start_time
 
-    def preempt_if_slow(self) -> bool:
-        """Return whether this call has preempted the slot."""
+    def preempt_if_slow(self) -> None:
         now = get_time()
         is_slow = self._client_seconds + now - self._wait_start_time > self.limit_seconds
         if is_slow and self._timeout and not self._timeout.expired():
-            self._is_preempted = True
+            self.is_preempted = True
             self._timeout.reschedule(now)
-            return True
-        return False
-
-    def inherit_limit(self, previous: "Slot") -> None:
-        """A retry that has preempted another request gets twice its time, so that one of two slow clients finishes."""
-        if previous._is_preempted:
-            self.limit_seconds = 2 * previous.limit_seconds
 
 
 class RequestSlots:
-    """Slots are granted in order of arrival.
+    """Slots are granted in order of arrival, and only the newest can be preempted.
 
-    Only the newest slot can be preempted. So the queue always advances, and the older slow transfers finish.
-    Two slow clients that retry would preempt each other in that slot for ever, so a request that arrives soon after
-    a preemption uses Slot.inherit_limit. The requests that were queued before it are no retries, and do not.
+    So the queue always advances, and the older slow transfers finish. One that is preempted finishes too, whatever the
+    other clients do. Either it keeps its work and queues again, so that each turn advances it. Or it has a retry_key,
+    and each preemption doubles the limit of that key, until that exceeds its duration.
     """
 
     def __init__(self, slot_count: int) -> None:
@@ -86,34 +84,29 @@ class RequestSlots:
         self._queue = asyncio.Lock()
         self._released = Signal()
         self._grant_time = 0.0
-        self._preemption_time = -math.inf
-        self._limit_seconds = PREEMPTION_SECONDS
-        """Of a request that preempts none. A queued one must not time out behind it."""
+        self._retry_limits = LruCache[Hashable, float](MAX_RETRY_KEY_COUNT, lambda seconds: 1)
+
+    def _get_limit(self, retry_key: Hashable) -> float:
+        return self._retry_limits.get(retry_key) or PREEMPTION_SECONDS
 
     @asynccontextmanager
-    async def acquire(self, request: web.Request) -> AsyncIterator[Slot]:
-        """Raises UnavailableError."""
-        arrival_time = get_time()
-        may_be_retry = arrival_time - self._preemption_time < QUEUE_TIMEOUT_SECONDS
-        if not may_be_retry:
-            self._limit_seconds = PREEMPTION_SECONDS
-        slot = Slot(self._limit_seconds)
+    async def acquire(self, request: web.Request, retry_key: Hashable = None) -> AsyncIterator[Slot]:
+        """retry_key is equal for the attempts of a transfer that a preemption costs work. Raises UnavailableError."""
+        arrival_time, slot = get_time(), Slot(self._get_limit(retry_key))
         async with self._queue:
             while request.transport and len(self._slots) >= self._slot_count:
                 if get_time() > max(arrival_time, self._grant_time) + QUEUE_TIMEOUT_SECONDS:
                     raise UnavailableError(f"other requests held every slot for {QUEUE_TIMEOUT_SECONDS:g} s")
-                if self._slots[-1].preempt_if_slow():
-                    self._preemption_time = get_time()
-                if may_be_retry:
-                    slot.inherit_limit(self._slots[-1])
+                self._slots[-1].preempt_if_slow()
                 await self._released.wait(PREEMPTION_SECONDS / 20)
             if request.transport is None:
                 raise UnavailableError("the client has closed the connection")
             self._slots.append(slot)
-            self._limit_seconds = min(max(self._limit_seconds, slot.limit_seconds), QUEUE_TIMEOUT_SECONDS / 2)
             self._grant_time = get_time()
         try:
             yield slot
         finally:
+            if slot.is_preempted and retry_key is not None:
+                self._retry_limits.put(retry_key, max(self._get_limit(retry_key), 2 * slot.limit_seconds))
             self._slots.remove(slot)
             self._released.notify()
