@@ -361,6 +361,10 @@ class Peer:
         if self.components.state.is_unused:
             await self._wait_for_ledger()
         latest_round = max(self._context.ledger.round, self.components.disseminator.held_round)
+        if round_number > latest_round and not self.components.catch_up.has_read_quorum:
+            raise UnavailableError(  # A wiped or restored store has lost rounds that this peer had reported.
+                f"this peer does not know round {round_number}, and no quorum has confirmed its store since its start"
+            )
         if not 0 <= round_number <= latest_round:
             raise NotFoundError(f"this peer does not know round {round_number} to be committed")
 
