@@ -4,6 +4,7 @@ import contextlib
 from collections import OrderedDict, defaultdict
 from collections.abc import Iterator
 from itertools import filterfalse
+from typing import Any
 
 import torch  # type: ignore[import-not-found, unused-ignore]
 from torch.nn.parameter import is_lazy  # type: ignore[import-not-found, unused-ignore]
@@ -30,6 +31,18 @@ def _has_equal_bits(tensor: torch.Tensor, values: torch.Tensor) -> bool:
     dtype = {1: torch.int8, 2: torch.int16, 4: torch.int32, 8: torch.int64}.get(tensor.element_size())
     is_plain = type(tensor) is torch.Tensor and tensor.layout is torch.strided and not tensor.is_quantized
     return bool(dtype and is_plain and tensor.is_cpu and torch.equal(tensor.view(dtype), values.view(dtype)))
+
+
+def _clone_plain_tensors(module: torch.nn.Module, containers: list[Any]) -> None:
+    """Replace each tensor in the dicts and lists of containers by a clone, unless it is a parameter or a buffer."""
+    buffer_ids, clones = set(map(id, module.buffers())), {}
+    for container in containers:
+        entries = container.items() if isinstance(container, dict) else enumerate(container)
+        for key, item in [] if isinstance(container, set) else list(entries):
+            if type(item) is torch.Tensor and id(item) not in buffer_ids:
+                if id(item) not in clones:
+                    clones[id(item)] = item.clone()
+                container[key] = clones[id(item)]
 
 
 @contextlib.contextmanager
@@ -59,6 +72,7 @@ def preserve_module(module: torch.nn.Module) -> Iterator[None]:
         buffer.data = buffer.data.clone()  # A non-persistent one is not loaded again.
     module.zero_grad(set_to_none=True)
     try:
+        _clone_plain_tensors(module, [*attributes, *members])
         yield
     finally:
         for submodule, submodule_class in classes:

@@ -291,3 +291,21 @@ def test_module_of_standard_layers_is_loaded_without_a_copy_of_the_model():
         tracemalloc.stop()
 
     assert peak_bytes < weights["0.weight"].nbytes / 4
+
+
+def test_evaluate_cannot_change_a_plain_tensor_attribute_in_place():
+    module = Network()
+    module.temperature = temperature = torch.ones(2)
+    module.masks = [temperature, torch.ones(1).expand(3), torch.eye(2).to_sparse()]
+    aliased = []
+
+    def evaluate(module, context):
+        module.temperature.mul_(0.5)
+        aliased.append(module.masks[0] is module.temperature)
+        return {}
+
+    run_rounds(module, evaluate)
+
+    assert aliased == [True] * 3
+    assert module.temperature is module.masks[0] is temperature
+    assert temperature.tolist() == [1.0, 1.0]
