@@ -37,6 +37,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A start waited for the dirty data of other programs](start-waited-for-other-programs.md)
 - [A stop signal killed a starting peer](stop-signal-during-start-up.md)
 - [A voted round blocked the rollback of a model that exceeded some boxes' memory](voted-round-blocked-a-rollback.md)
+- [A wiped peer answered 404 for committed rounds](wiped-peer-denied-committed-rounds.md)
 - [Choosing hubs by their speed: not built](hubs-by-speed.md)
 - [Commit protocol](commit-protocol.md)
 - [Connected peers reported `isolated` while their disks wrote promises](isolated-while-promising.md)
@@ -93,6 +94,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [An intact update was not included if its file could not be rewritten](failed-rewrite-of-an-update.md)
 - [An oversized update expired behind the upload of its mixed batch](mixed-batch-in-its-last-round.md)
 - [An update expired behind a neighbour with a failed disk](owner-behind-a-failed-disk.md)
+- [An update for a replaced model left the reports with its box](replaced-update-id-had-one-copy.md)
 - [An update id with a future base round was reported as lost](future-update-id-was-reported-as-lost.md)
 - [An update of store version 2 expired on a read-only disk](old-update-on-a-read-only-disk.md)
 - [An update on a failed disk counted as a copy](update-on-a-failed-disk.md)
@@ -290,6 +292,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 
 ## Recovery and forks
 
+- [`recover` did not wait for sites behind NAT](recovery-did-not-wait-for-nat-sites.md)
 - [`recover` failed once the log of changes exceeded 8 MiB](recovery-with-a-large-change-log.md)
 - [A damaged latest model made a recovery drop intact rounds](recovery-with-a-damaged-model.md)
 - [A delta for a round that the operator had abandoned was accepted](delta-for-a-manually-abandoned-round.md)
@@ -375,6 +378,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 
 ## Roster changes and credentials
 
+- [`evaluate` could change a plain tensor attribute for good](evaluate-changed-a-plain-tensor.md)
 - [A box that restarted during a drain refused updates while it was cut off](drain-marker-taken-for-a-lock-out.md)
 - [A change was reported as refused, and committed](refused-change-commits.md)
 - [A committed enrolment ended with a bare ENOSPC](error-after-a-committed-enrolment.md)
@@ -566,6 +570,8 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - ["Down since" was minutes early, or named running boxes](outage-start-times.md)
 - [8-bit batches](eight-bit-batches.md)
 - [`error_bounds` understated a tensor with one changed value](errors-of-few-values.md)
+- [`members add` printed a raw error for an incomplete admin directory](admin-directory-without-the-initial-model.md)
+- [`members remove` timed out while its hand-over progressed](hand-over-hid-its-progress.md)
 - [A chain of deltas that spanned two formats rebuilt another model](chain-spanned-two-formats.md)
 - [A damaged model was kept for readers that it could not serve](damaged-model-kept-for-readers.md)
 - [A dashboard request crashed a starting peer](dial-before-the-listener.md)
@@ -599,6 +605,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Release 0.5.0 on separate machines](streaming-on-4000-peers.md)
 - [Runs of chunks in a small model](runs-of-chunks.md)
 - [Six checks were wrong or too lenient](checks-that-trusted-too-much.md)
+- [Slow API clients still aborted each other](preemption-lost-its-work.md)
 - [Storing a round as a delta beside a checkpoint](checkpoints.md)
 - [Streaming a batch by chunk](streaming-by-chunk.md)
 - [The chunk format](chunk-format.md)

@@ -38,6 +38,7 @@ from hubfleet.updates.drain import UpdateDrain
 from hubfleet.updates.expiry_log import ExpiryLog
 from hubfleet.updates.outcomes import UpdateOutcomes
 from hubfleet.updates.pending_keys import PendingKeys
+from hubfleet.updates.replaced_ids import ReplacedIdReplicator
 from hubfleet.updates.replica_locator import ReplicaLocator
 from hubfleet.updates.replica_repair import ReplicaRepair
 from hubfleet.updates.replicator import UpdateReplicator
@@ -151,20 +152,29 @@ class PeerComponents:
 
         self.locator = locator = ReplicaLocator(context, routes, vector_store, self.history, follower)
         self.replica_repair = ReplicaRepair(context, routes, vector_store, replica_client, locator)
+        self.outcomes = outcomes = UpdateOutcomes(context, store, self.history, self._has_quorum_contact)
+        self.expiry_log = ExpiryLog(context, vector_store, self.history, outcomes)
+        replaced_ids = ReplacedIdReplicator(context, routes, self.history, self.expiry_log)
         self.drain = UpdateDrain(
             context,
             vector_store,
             self.history,
             locator,
             self.replica_repair,
+            replaced_ids,
             self.current_plan,
             follower.has_quorum_contact,
         )
         self.pending_keys = PendingKeys(context, vector_store, self.replicator, locator, follower, state)
-        self.outcomes = outcomes = UpdateOutcomes(context, store, self.history, self._has_quorum_contact)
-        self.expiry_log = ExpiryLog(context, vector_store, self.history, outcomes)
         self.updates = Updates(
-            context, vector_store, self.replicator, locator, outcomes, self.drain, self.pending_keys
+            context,
+            vector_store,
+            self.replicator,
+            locator,
+            outcomes,
+            self.drain,
+            self.pending_keys,
+            replaced_ids,
         )
 
         archive.confirmed_changed.subscribe(self.voter.report_changes)

@@ -5,10 +5,12 @@ import contextlib
 import pytest
 
 from hubfleet.api.monitoring import replaced_updates
+from hubfleet.errors import UnavailableError
 from hubfleet.ledger.record import parse_update_key
 from hubfleet.updates.expiry_log import ExpiryLog
 from tests.monitoring.test_diagnosis import SETTLE_SECONDS, run_fleet
 from tests.monitoring.test_round_reports import fetch_sites, fetch_times
+from tests.simulation.test_membership import commit_change, retire_hosts
 from tests.simulation.test_model_replacement import choose_model, set_model
 
 
@@ -74,3 +76,44 @@ def test_dashboard_counts_and_lists_them_with_few_surveys(monkeypatch):
         "model_replaced"
     ] * len(keys)
     assert len(surveys) == 4  # After 0, 3, 6 and 12 or 13 s.
+
+
+def submit_late_update(fleet, owner, round_number):
+    """Return the id of an update for the replaced model, which no peer has had a file of."""
+    vector = bytes(owner.peer.layout.vector_size)
+    return fleet.simulation.call_peer(owner, lambda peer: peer.submit_update(round_number - 1, 7, vector))
+
+
+def test_late_update_is_listed_after_a_wipe_of_its_owner():
+    with run_replacement() as (fleet, host, round_number):
+        owner = fleet.list_site_hosts("s2")[0]
+        submit_late_update(fleet, owner, round_number)
+        keys = list_replaced_keys(fleet, host, round_number)
+        assert (owner.id, round_number - 1) in keys
+        owner.wipe_disk()
+        for other in fleet.simulation.list_other_hosts([host]):
+            other.lose_power()
+            other.start()
+        fleet.simulation.wait_for_round(fleet.simulation.history.latest_round + 3, fleet.hosts)
+
+        assert list_replaced_keys(fleet, host, round_number) == keys
+
+
+def test_late_update_is_not_acknowledged_without_a_second_disk():
+    with run_replacement() as (fleet, _, round_number):
+        simulation, owner = fleet.simulation, fleet.list_site_hosts("s2")[0]
+        cut_id = simulation.partition([owner], simulation.list_other_hosts([owner]))
+        with pytest.raises(UnavailableError, match="two peers have not stored"):
+            submit_late_update(fleet, owner, round_number)
+        simulation.heal_partition(cut_id)
+
+
+def test_removed_site_hands_over_its_replaced_updates():
+    with run_replacement() as (fleet, host, round_number):
+        keys, site_hosts = list_replaced_keys(fleet, host, round_number), fleet.list_site_hosts("s2")
+        assert {peer_id for peer_id, _ in keys} >= {item.id for item in site_hosts}
+
+        commit_change(fleet.simulation, host, removed=site_hosts)
+        retire_hosts(site_hosts)
+
+        assert list_replaced_keys(fleet, host, round_number) == keys

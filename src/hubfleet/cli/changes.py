@@ -25,6 +25,8 @@ from hubfleet.provisioning.signing_key import SigningKey
 SURVEY_TIMEOUT_SECONDS = 900.0
 """A survey waits for the timeout of every absent member, 256 at a time."""
 POLL_SECONDS = 1.0
+PROGRESS_INTERVAL_SECONDS = 10.0
+"""Between two lines that differ only in the progress of one step, which follows a colon."""
 RESTART_STEP = "the peer, which restarts once this change has committed"
 
 AdminDirectoryOption: TypeAlias = Annotated[
@@ -119,7 +121,7 @@ class ChangeCommand:
         signed, observed = self._sign_change(fields)
         deadline, shown = time.monotonic() + timeout, None
         progress_states: set[str] = set()
-        waiting_for = "the peer"
+        waiting_for, shown_time = "the peer", -math.inf
         while (remaining_seconds := deadline - time.monotonic()) > 0:
             is_restarting = False
             try:
@@ -148,14 +150,18 @@ class ChangeCommand:
                 raise UnavailableError(
                     f"the peer no longer reports on the change ({error}); {self._describe_unknown_outcome()}"
                 ) from error
-            if waiting_for.startswith((DRAIN_STEP, STAGING_STEP)) and waiting_for not in progress_states:
+            has_progress = waiting_for.startswith((DRAIN_STEP, STAGING_STEP))
+            if has_progress and waiting_for not in progress_states:
                 # A large archive or a slow link needs longer than any fixed timeout, and a new command starts anew.
                 progress_states.add(waiting_for)
                 deadline = time.monotonic() + timeout
             step = RESTART_STEP if is_restarting else waiting_for
-            if step != shown:
+            is_same_step = has_progress and (shown or "").startswith(step.partition(":")[0] + ":")
+            if step != shown and not (
+                is_same_step and time.monotonic() < shown_time + PROGRESS_INTERVAL_SECONDS
+            ):
                 print_diagnostic(f"Waiting for {escape_text(step)}")
-                shown = step
+                shown, shown_time = step, time.monotonic()
         raise UnavailableError(
             f"the change is not committed after {timeout:g} s, waiting for {waiting_for}; "
             f"{self._describe_unknown_outcome()}"

@@ -45,12 +45,14 @@ class PrepareChange(Message, frozen=True):
 
 class PreparationState(Message, frozen=True):
     pending_count: int
-    """The number of uncopied updates and unfinished marker writes. 1 if the change is not for the peer's roster."""
+    """The number of uncopied updates, ids and marker writes. 1 if the change is not for the peer's roster."""
     held_keys: tuple[UpdateKey, ...] = ()
     unreadable_keys: tuple[UpdateKey, ...] = ()
     """The updates that the peer cannot read, and so cannot copy. They are not in pending_count."""
     free_bytes: int | None = None
     memory_limit: MemoryLimit = MemoryLimit()
+    sent_bytes: int = 0
+    """Of the updates in pending_count. It is bounded, so a copy that keeps restarting ends in the command's timeout."""
 
 
 async def serve_preparation(
@@ -75,21 +77,22 @@ async def serve_preparation(
         return PreparationState(1, free_bytes=space.free_bytes, memory_limit=context.memory_limit), b""
     components.vector_store.check_responsive()  # The refusal makes this peer count as unreachable.
     pending: list[Entry] = []
-    is_writing_marker = False
+    other_count = 0
     if request.step == Step.DRAIN:
         pending = await drain.renew_lease(lease_id, frozenset(change.removed))
-        is_writing_marker = drain.is_writing_marker
+        other_count = drain.is_writing_marker + drain.count_uncopied_ids(lease_id)
     unreadable_keys = components.vector_store.list_unreadable_updates()
     # An own update that is being written may still be acknowledged.
     held = dict.fromkeys(
         [*components.vector_store.list_complete(VectorKind.UPDATE), *components.replicator.list_own()]
     )
     return PreparationState(
-        sum(not entry.is_unreadable for entry in pending) + is_writing_marker,
+        sum(not entry.is_unreadable for entry in pending) + other_count,
         (*_list_keys(held), *unreadable_keys),
         tuple(unreadable_keys),
         space.free_bytes,
         context.memory_limit,
+        sum(map(components.replicator.count_sent_bytes, pending)),
     ), b""
 
 
@@ -185,7 +188,12 @@ class MemberDrain:
         if not pending:
             return None
         name = self._context.roster.get_name(pending[0])
-        description = f"{DRAIN_STEP} of updates: {len(pending)} peers left, such as {name}"
+        pending_count = sum(states[item].pending_count for item in pending)
+        sent_bytes = sum(states[item].sent_bytes for item in pending)
+        description = (
+            f"{DRAIN_STEP} of updates: {pending_count} left ({sent_bytes:,} bytes of them sent) "
+            f"on {len(pending)} peers, such as {name}"
+        )
         if self._components.is_coordinator_idle():
             description += (
                 "; no round is open, so if the archive is full, "

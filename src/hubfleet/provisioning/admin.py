@@ -65,6 +65,10 @@ class AdminDirectory:
         genesis_path replaces the genesis of the fleet, for a peer that starts from a checkpoint.
         """
         peer = PeerDirectory(path)
+        if not (model_path := self._shared.initial_model_path).is_file():
+            raise ConfigurationError(
+                f"{model_path} does not exist; copy it from any peer directory, which has the same file"
+            )
         credentials = self.authority.issue_credentials(
             config.peer_id,
             choose_key_generation() if key_generation is None else key_generation,

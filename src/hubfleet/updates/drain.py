@@ -26,6 +26,8 @@ from hubfleet.storage.durable import replace_file
 from hubfleet.transport.admission import Denied
 from hubfleet.transport.channel import Message
 from hubfleet.transport.messenger import Reply
+from hubfleet.updates.expiry_log import Expiry
+from hubfleet.updates.replaced_ids import ReplacedIdReplicator
 from hubfleet.updates.replica_locator import ReplicaLocator
 from hubfleet.updates.replica_repair import ReplicaRepair
 
@@ -55,6 +57,9 @@ class _Lease:
         self.may_be_denial = may_be_denial
         self.renewal_time = get_time()
         self.copy_tasks: dict[Entry, asyncio.Task[None]] = {}
+        self.copied_ids: set[Expiry] = set()
+        self.id_task: asyncio.Task[None] | None = None
+        """Copies the ids of the replaced updates."""
 
 
 class UpdateDrain:
@@ -65,6 +70,7 @@ class UpdateDrain:
         history: History,
         locator: ReplicaLocator,
         repair: ReplicaRepair,
+        replaced_ids: ReplacedIdReplicator,
         current_plan: CurrentPlan,
         has_quorum_contact: Callable[[], bool],
     ) -> None:
@@ -74,6 +80,7 @@ class UpdateDrain:
         self._history = history
         self._locator = locator
         self._repair = repair
+        self._replaced_ids = replaced_ids
         self._current_plan = current_plan
         self._has_quorum_contact = has_quorum_contact
         self._leases: dict[Hashable, _Lease] = {}
@@ -139,13 +146,24 @@ class UpdateDrain:
                 copying = self._vector_store.run_while_present(entry, self._drain_entry(entry, leaving))
                 lease.copy_tasks[entry] = self._context.tasks.spawn(copying)
         tasks = [self._start_marker_update(), *lease.copy_tasks.values()]
+        if self.count_uncopied_ids(lease_id):
+            if lease.id_task is None or lease.id_task.done():
+                lease.id_task = self._context.tasks.spawn(
+                    self._replaced_ids.drain_log(leaving, lease.copied_ids)
+                )
+            tasks.append(lease.id_task)
         await asyncio.wait(tasks, timeout=self._context.heartbeat_interval)
         return [entry for entry, task in lease.copy_tasks.items() if not task.done()]
+
+    def count_uncopied_ids(self, lease_id: Hashable) -> int:
+        """Return how many ids of replaced updates lack two copies on the peers that stay."""
+        lease = self._leases.get(lease_id)
+        return len(self._replaced_ids.list_uncopied(lease.copied_ids if lease else ()))
 
     def end_lease(self, lease_id: Hashable) -> None:
         """Call only if the change of lease_id is not offered to any open round."""
         if lease := self._leases.pop(lease_id, None):
-            for task in lease.copy_tasks.values():
+            for task in filter(None, (lease.id_task, *lease.copy_tasks.values())):
                 task.cancel()
             self._start_marker_update()
             self.changed.notify()

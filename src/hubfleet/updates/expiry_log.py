@@ -78,6 +78,7 @@ class ExpiryLog:
         self._replaced_updates: dict[str, Expiry] = {}
         self._report_times: dict[str, float] = {}
         self._survey_lock = asyncio.Lock()
+        self._save_lock = asyncio.Lock()
         self._is_saved = True
         self._changed = Signal(vector_store.changed)
         context.messenger.serve(ListExpiries, self._serve_list)
@@ -128,22 +129,35 @@ class ExpiryLog:
         self._is_saved = False
         self._changed.notify()
 
-    def report_replacement(self, update_id: str) -> None:
+    def report_replacement(self, update_id: str) -> Expiry:
         """A repeated update_id is ignored. Only the owner logs and counts it, so that the fleet's sum is exact."""
         key, context = parse_update_key(update_id), self._context
         assert key is not None
-        if update_id in self._replaced_updates:
-            return
+        if expiry := self._replaced_updates.get(update_id):
+            return expiry
         round_number = min(item for item in context.roster.replacement_rounds if item > key[1])
-        self._replaced_updates[update_id] = Expiry(update_id, REPLACED_REASON, round_number)
+        self.add_replaced_update(expiry := Expiry(update_id, REPLACED_REASON, round_number))
         if key[0] == context.peer_id:
             fields = {"event": "update_rejected", "update_id": update_id, "reason": REPLACED_REASON}
             logger.warning("update %s is rejected: %s", update_id, REPLACED_REASON, extra=fields)
             self.replaced.notify()
-        if len(self._replaced_updates) > MAX_EXPIRY_COUNT:
-            del self._replaced_updates[next(iter(self._replaced_updates))]
-        self._is_saved = False
-        self._changed.notify()
+        return expiry
+
+    def add_replaced_update(self, expiry: Expiry) -> None:
+        log = self._replaced_updates
+        if expiry.update_id not in log:
+            log[expiry.update_id] = expiry
+            if len(log) > MAX_EXPIRY_COUNT:
+                del log[min(log.values(), key=lambda item: item.report_round).update_id]
+            self._is_saved = False
+            self._changed.notify()
+
+    def list_replaced_updates(self) -> list[Expiry]:
+        settled = self._context.ledger.settled
+        for update_id in self._vector_store.closed_entries:  # run may be waiting for the outcome of another.
+            if (key := parse_update_key(update_id)) and settled.is_unsettled(key):
+                self.report_replacement(update_id)
+        return list(self._replaced_updates.values())
 
     async def run(self) -> None:
         vector_store, retry_heartbeats = self._vector_store, 1
@@ -154,7 +168,7 @@ class ExpiryLog:
                 for update_id, open_round in list(vector_store.closed_entries.items())
                 if await self._resolve_update(update_id, open_round)
             ]
-            await self._save()
+            await self.save_log()
             vector_store.release_closed(
                 resolved
             )  # Also after a failed save, which may need their disk space.
@@ -183,17 +197,22 @@ class ExpiryLog:
             return False
         return True
 
-    async def _save(self) -> None:
-        if self._is_saved:
-            return
-        disk = self._context.disk
-        content = encode_with_checksum([*self._expiries.values(), *self._replaced_updates.values()])
-        self._is_saved = True
-        try:
-            await disk.run(lambda: replace_file(disk, EXPIRY_LOG_PATH, content))
-        except OSError as error:
-            logger.warning("cannot save the list of expired updates: %s", error)
-            self._is_saved = False
+    async def save_log(self) -> bool:
+        """Return whether everything that was reported before this call is on disk."""
+        async with self._save_lock:
+            if self._is_saved:
+                return True
+            disk, is_written = self._context.disk, False
+            content = encode_with_checksum([*self._expiries.values(), *self._replaced_updates.values()])
+            self._is_saved = True
+            try:
+                await disk.run(lambda: replace_file(disk, EXPIRY_LOG_PATH, content))
+                is_written = True
+            except OSError as error:
+                logger.warning("cannot save the list of expired updates: %s", error)
+            finally:
+                self._is_saved &= is_written
+            return is_written
 
     async def fetch_expiries(self, peer_ids: Iterable[int]) -> list[Expiry]:
         """Return the logs of this peer and of the reachable ones of peer_ids, with each update once."""
@@ -225,13 +244,10 @@ class ExpiryLog:
     async def _serve_replaced_updates(
         self, sender: int, request: ListReplacedUpdates, payload: Buffer
     ) -> Reply:
-        ledger, log = self._context.ledger, self._replaced_updates
-        if ledger.round < request.round:
+        if self._context.ledger.round < request.round:
             raise RefusedError(f"round {request.round} is not known here")
-        for update_id in self._vector_store.closed_entries:  # run may be waiting for the outcome of another.
-            if (key := parse_update_key(update_id)) and ledger.settled.is_unsettled(key):
-                self.report_replacement(update_id)
-        return [update_id for update_id, item in log.items() if item.report_round == request.round], b""
+        log = self.list_replaced_updates()
+        return [item.update_id for item in log if item.report_round == request.round], b""
 
     async def _serve_list(self, sender: int, request: ListExpiries, payload: Buffer) -> Reply:
         return list(self._expiries.values()), b""

@@ -77,6 +77,11 @@ class UpdateReplicator:
         """Return when a copy of entry last made progress."""
         return self._transfers.copy_progress_times.get(entry, -math.inf)
 
+    def count_sent_bytes(self, entry: Entry) -> int:
+        """Return how far the most advanced unfinished copy of entry to another site is."""
+        block_count = max(self._transfers.partial_copies.get(entry, {}).values(), default=0)
+        return entry.chunk_layout.get_size(range(block_count))
+
     async def run(self) -> None:
         tasks: dict[Entry, asyncio.Task[None]] = {}
         while True:

@@ -11,6 +11,7 @@ from hubfleet.codec.quantization import SITE_STEP_RATIO, UPDATE_STEP_RATIO, Roun
 from hubfleet.context import PeerContext
 from hubfleet.errors import ConflictError, InvalidUpdateError, NotFoundError, UnavailableError
 from hubfleet.ledger.record import LOST_REASON, MAX_SAMPLE_COUNT, Update, parse_update_key
+from hubfleet.ledger.replacement import REPLACED_REASON
 from hubfleet.model.layout import Layout
 from hubfleet.model.recycling import update_buffers
 from hubfleet.runtime.buffers import Buffer
@@ -18,6 +19,7 @@ from hubfleet.runtime.tasks import get_time
 from hubfleet.updates.drain import UpdateDrain
 from hubfleet.updates.outcomes import UpdateOutcomes
 from hubfleet.updates.pending_keys import PendingKeys
+from hubfleet.updates.replaced_ids import ReplacedIdReplicator
 from hubfleet.updates.replica_locator import ReplicaLocator
 from hubfleet.updates.replicator import UpdateReplicator
 from hubfleet.views import UpdateView
@@ -36,6 +38,7 @@ class Updates:
         outcomes: UpdateOutcomes,
         drain: UpdateDrain,
         pending_keys: PendingKeys,
+        replaced_ids: ReplacedIdReplicator,
     ) -> None:
         self._context = context
         self._vector_store = vector_store
@@ -44,6 +47,7 @@ class Updates:
         self._outcomes = outcomes
         self._drain = drain
         self._pending_keys = pending_keys
+        self._replaced_ids = replaced_ids
 
     async def submit(
         self,
@@ -123,6 +127,14 @@ class Updates:
             raise InvalidUpdateError(f"base_round {base_round} has expired")
         if outcome.reason == LOST_REASON:
             raise InvalidUpdateError(f"the update for base_round {base_round} was rejected as lost")
+        if outcome.reason == REPLACED_REASON:
+            self._check_drain(is_new=True)
+            timeout = ACKNOWLEDGE_TIMEOUT_FACTOR * self._context.settings.request_timeout
+            if not await self._replaced_ids.store_own_id(update.id, timeout):
+                raise UnavailableError(
+                    f"the model of base_round {base_round} is replaced, and two peers have not stored "
+                    "the update's id yet; a retry is safe"
+                )
         return update.id
 
     def _choose_step_ratio(self) -> float | None:
