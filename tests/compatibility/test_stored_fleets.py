@@ -29,6 +29,7 @@ from tests.compatibility.stored_fleet import (
     get_sample_count,
     open_fleet,
 )
+from tests.compatibility.write_segmented_fixture import commit_change, describe_logs
 
 FIXTURE_NAMES = [
     "store-v1",
@@ -54,6 +55,7 @@ RECOVERED_FIXTURE_NAMES = [
     "store-v9-recovered",
     "store-v10-recovered",
 ]
+SEGMENTED_FIXTURE_NAMES = ["store-v10-segmented"]
 MOVE_FIXTURE_NAMES = ["store-v4-moved", "store-v4-unused"]
 """Those of test_moved_fleets."""
 VALUE_TYPE_BY_PATTERN = {
@@ -107,7 +109,7 @@ def run_audit(directory: Path) -> None:
 
 def test_every_fixture_is_tested() -> None:
     names = {path.name for path in FIXTURE_DIRECTORY.glob("store-*")}
-    assert names == {*FIXTURE_NAMES, *RECOVERED_FIXTURE_NAMES, *MOVE_FIXTURE_NAMES}
+    assert names == {*FIXTURE_NAMES, *RECOVERED_FIXTURE_NAMES, *SEGMENTED_FIXTURE_NAMES, *MOVE_FIXTURE_NAMES}
 
 
 @pytest.mark.parametrize("pattern", VALUE_TYPE_BY_PATTERN)
@@ -191,3 +193,31 @@ def test_recovered_fleet_keeps_its_expiry_window_and_halt(tmp_path: Path, fixtur
                 state = fleet.clients["c"].get_update_status(update_id)
                 assert (state.state, state.round) == ("committed", round_number)
         run_audit(directory)
+
+
+@pytest.mark.parametrize("fixture_name", SEGMENTED_FIXTURE_NAMES)
+def test_fleet_with_continuation_files_keeps_its_logs_and_continues(
+    tmp_path: Path, fixture_name: str
+) -> None:
+    """The fixture's peers have equal logs, so none could fetch from another what it fails to read."""
+    directory = tmp_path / "fleet"
+    copy_fixture(FIXTURE_DIRECTORY / fixture_name, directory)
+    expected = json.loads((directory / "expected.json").read_text())
+    stored_round, peer_directories = expected["rounds"][-1]["round"], list(directory.glob("peers/*"))
+    for path in peer_directories:
+        assert list(path.glob("data/changes-*")) and list(path.glob("data/ancestry-*"))
+
+    with open_fleet(directory) as fleet:
+        clients = fleet.clients.values()
+        for step in range(2):  # The second start reads what the first has appended.
+            fleet.start(*fleet.clients)
+            wait_until(lambda: all(client.get_status().is_voter for client in clients), "every peer votes")
+            fleet.wait_for_round(stored_round + step)
+            for path in peer_directories:
+                assert describe_logs(path, stored_round) == expected["logs"]
+            verify_stored_rounds(fleet, expected["rounds"])
+
+            commit_change(fleet, f"config set restart_count={step}")
+            fleet.wait_for_round(stored_round + step + 1)
+            run_audit(directory)
+            fleet.stop()
