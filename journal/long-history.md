@@ -29,7 +29,7 @@ The fixes: [the archive's check and sync](archive-check-grew-with-the-history.md
 | A start lists the archive and replays the log | 1.3 s of CPU time | The files are the truth about what a peer holds, also after an operator's `cp`, so a stored index would need the same listing to be checked. The replay alone takes 0.05 s, so a stored roster was not built |
 | The index of the archive, and the log, in memory | 31 MB, or 16 MB with retention | A peer answers for its copies without I/O. The manual now states 0.5 kB per archived round and change |
 | A check of all rounds, after a loss, a change of the members or a replica's outage | About 10 s of CPU time, in groups of 1,024 rounds | Each copy may be affected |
-| A return, and a new or wiped member | 16 bytes per missed round, and 150 per missed pin | The hashes prove the branch (rule S11), and only the signed changes prove a roster. A year of rounds with a pin in every tenth takes 190 s on 128 kbit/s, which exceeds P4 |
+| A return, and a new or wiped member | 16 bytes per missed round, and 150 per missed pin | The hashes prove the branch (rule S11), and only the signed changes prove a roster. A year of rounds with a pin in every tenth takes 190 s on 128 kbit/s, which exceeds P4. No fix was tried; it needs a signed snapshot of the roster. See `test_wiped_peer_on_128_kbit_fetches_a_log_of_10000_pins_within_60_seconds` |
 | The state file | 1 bit per round: 13 kB | Each record commits to the set of unchanged rounds |
 | Each check's pass over the list of held rounds | Part of the 2.6% above | It selects the sample |
 

@@ -11,4 +11,4 @@
 | `status` was `degraded` for a whole pause | Only a training cleared the trainer's error | In a pause, a running trainer clears it | `test_error_of_the_last_training_ends_with_a_pause` |
 | The status line had a literal `\n\t` | The error had several lines | They are joined | `test_error_of_several_lines_is_one_line_of_the_status` |
 
-The WAN bytes that a killed peer has not yet passed on, up to two rounds' worth, stay lost. Saving them would cost a flash write per round and peer.
+The WAN bytes that a killed peer has not yet passed on, up to two rounds' worth, stay lost. Saving them would cost a flash write per round and peer. With 4 restarts in 20 rounds, 21% are missing (`test_wan_bytes_of_a_box_are_complete[restarted]`, expected to fail).

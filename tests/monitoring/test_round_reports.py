@@ -55,8 +55,11 @@ def test_round_names_the_site_of_a_slow_trainer_on_every_peer_and_after_a_restar
         assert [site.last_count for site in fetch_sites(fleet, restarted, 1).values()][1] == 1
 
 
-@pytest.mark.parametrize("delay_seconds", [0.0, 2.0])
-def test_round_names_the_site_of_a_box_that_loses_power_while_it_is_awaited(delay_seconds):
+@pytest.mark.parametrize(
+    ("delay_seconds", "phases"), [(0.0, ["prepare", "collect"]), (0.5, ["collect"]), (2.0, ["collect"])]
+)
+def test_round_names_the_site_of_a_box_that_loses_power_while_it_is_awaited(delay_seconds, phases):
+    """The wait begins in prepare if the box has not promised yet."""
     with run_fleet(3, 3, 1, training_time=0.5, round_period=0.0) as fleet:
         simulation, (*others, lost) = fleet.simulation, fleet.hosts
         simulation.workload.fixed_training_times[lost] = 4.0
@@ -69,9 +72,8 @@ def test_round_names_the_site_of_a_box_that_loses_power_while_it_is_awaited(dela
 
         times = fetch_times(fleet, others[0], round_number)
 
-        # The wait begins in prepare if the box has not promised yet.
-        assert times.slowest_phase in ("prepare", "collect") and times.waited_for == [lost.site]
-        assert times.phase_seconds["prepare"] + times.phase_seconds["collect"] > 2
+        assert times.slowest_phase in phases and times.waited_for == [lost.site]
+        assert sum(times.phase_seconds[phase] for phase in phases) > 2
 
 
 def test_round_names_the_site_of_a_lost_coordinator():
@@ -345,6 +347,41 @@ def test_wan_bytes_of_a_site_are_those_that_its_peers_sent_to_other_sites(monkey
         )
         received_bytes = sum(site.wan_received_bytes for site in views.values())
         assert received_bytes == pytest.approx(sum(expected.values()), rel=0.05)
+
+
+@pytest.mark.parametrize(
+    "restart_rounds",
+    [
+        pytest.param((), id="running"),
+        pytest.param(
+            (10, 14, 18, 22),
+            id="restarted",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the counts are only in memory"
+            ),
+        ),
+    ],
+)
+def test_wan_bytes_of_a_box_are_complete(restart_rounds):
+    with run_fleet(3, 3, 1) as fleet:
+        simulation, observer, box, sizes = fleet.simulation, fleet.hosts[0], fleet.hosts[-1], []
+        simulation.wait_for_round(6, fleet.hosts)
+        simulation.network.taps.append(
+            lambda source_id, _, header, payload: (
+                source_id == box.id and sizes.append(len(header) + len(payload))
+            )
+        )
+        for round_number in restart_rounds:
+            simulation.wait_for_round(round_number, fleet.hosts)
+            box.kill()
+            box.start()
+        simulation.wait_for_round(26, fleet.hosts)
+        expected = sum(sizes)
+        simulation.wait_for_round(27, fleet.hosts)
+
+        sent_bytes = fetch_sites(fleet, observer, 20)[box.site].wan_sent_bytes
+
+    assert sent_bytes == pytest.approx(expected, rel=0.05)
 
 
 def test_batch_of_several_sites_attributes_only_the_metrics_that_every_update_has():

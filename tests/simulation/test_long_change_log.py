@@ -28,6 +28,32 @@ def test_ledger_that_a_command_downloads_does_not_grow_with_each_replaced_pin():
     assert sizes[1] < 1.1 * sizes[0]
 
 
+def measure_catch_up_bytes(pin_count):
+    """Return the bytes that a wiped peer receives until it reports the latest round."""
+    with Simulation(create_config(create_sites(2, 2, 1), training_time=1.0)) as simulation:
+        run_to_round(simulation, 2)
+        commit_pins(simulation, pin_count)
+        simulation.workload.is_submitting = False
+        host, round_number, sizes = simulation.hosts[-1], simulation.history.latest_round, []
+        host.wipe_disk()
+        simulation.network.taps.append(
+            lambda _, peer_id, header, payload: (
+                peer_id == host.id and sizes.append(len(header) + len(payload))
+            )
+        )
+        host.start()
+        simulation.run_until(lambda: host.ledger.round >= round_number, 60, "the ledger")
+        return sum(sizes)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the whole log proves the roster")
+def test_wiped_peer_on_128_kbit_fetches_a_log_of_10000_pins_within_60_seconds():
+    """The size is extrapolated from 100 pins."""
+    bytes_per_pin = (measure_catch_up_bytes(110) - measure_catch_up_bytes(10)) / 100
+
+    assert 10_000 * bytes_per_pin / 16_000 <= 60
+
+
 @pytest.fixture
 def simulation(monkeypatch):
     """Each log starts a new file after 4 changes or rounds."""

@@ -3,10 +3,12 @@
 import asyncio
 import io
 
+import pytest
+
 from hubfleet.aggregation import running_sum, weighted_sum
 from hubfleet.aggregation.vector_files import VectorFiles
 from hubfleet.ledger.roster import Precision, Settings
-from hubfleet.runtime.memory_limit import PEER_BUFFER_COUNT, ROUND_BUFFER_COUNT, MemoryLimit
+from hubfleet.runtime.memory_limit import API_BUFFER_COUNT, PEER_BUFFER_COUNT, ROUND_BUFFER_COUNT, MemoryLimit
 from simulator import Simulation, create_sites
 from tests.simulation.fleets import create_config, find_host_with_role, run_to_round
 from tests.simulation.test_faulty_machines import list_accused
@@ -69,7 +71,8 @@ def test_wrong_running_sum_is_not_committed_and_only_its_hub_is_named(monkeypatc
     assert (len(view.updates), list_accused(timeline)) == (7, [host.name])
 
 
-def test_sums_fit_beside_a_round_in_the_documented_memory(monkeypatch):
+def measure_peak_sums(monkeypatch):
+    """Return the largest size of one peer's running sums, in models, under the documented memory limit."""
     add_to_sums, byte_counts = VectorFiles._add_to_running_sums, []
 
     def record_size(files, entry, pieces):
@@ -85,5 +88,18 @@ def test_sums_fit_beside_a_round_in_the_documented_memory(monkeypatch):
             host.memory_limit = MemoryLimit("the limit", PEER_BUFFER_COUNT * model_size)
         assert len(run_to_round(simulation, 2).updates) == 17
         simulation.finish()
+    return max(byte_counts) / model_size
+
+
+def test_sums_fit_beside_a_round_in_the_documented_memory(monkeypatch):
     # A role exceeds its half by at most the last input.
-    assert model_size < max(byte_counts) <= ((PEER_BUFFER_COUNT - ROUND_BUFFER_COUNT) / 2 + 0.5) * model_size
+    assert 1 < measure_peak_sums(monkeypatch) <= (PEER_BUFFER_COUNT - ROUND_BUFFER_COUNT) / 2 + 0.5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the sums and the API count on the same memory")
+def test_sums_fit_beside_a_round_and_the_api_transfers_in_the_documented_memory(monkeypatch):
+    """The sums are measured. The other buffers are those that the peer admits."""
+    slot_count = MemoryLimit("the limit", PEER_BUFFER_COUNT).count_transfer_slots(1)
+    buffer_count = ROUND_BUFFER_COUNT + slot_count * API_BUFFER_COUNT
+
+    assert buffer_count + measure_peak_sums(monkeypatch) <= PEER_BUFFER_COUNT
