@@ -13,4 +13,6 @@
 **Why it is left.** Overlapping the empty probes with their intervals would save only four of them. It would also shorten the padded probe's timeout most on a congested link,
 where the shorter diagnosis cut 6 of 70 working paths. A late detection delays rounds by seconds, and a false one cuts a slow site off.
 
-**Test.** `test_black_hole_is_detected_in_about_10_seconds`, expected to fail at 0.3 and 0.5 s.
+**Later.** Each probe's round trip now counts towards its interval, and the diagnosis keeps its length. At 0.5 s, a detection takes 10.6 to just over 12 s.
+
+**Test.** `test_black_hole_is_detected_in_about_10_seconds` requires 12 s up to 0.3 s, and 14 s at 0.5 s, where 12 s is an expected failure.

@@ -11,8 +11,8 @@
 | Outage | The slowest site is cut off, paused or loses power; the fastest minority loses power; all peers do, and a minority may stay off. Half of the returns are shortly before a commit |
 | Commands | Up to 6 of `pin`, `config set`, `model set` with a round or a file, `pause`, `members add` and `members remove`, from 30 s before the return, through the slowest site or beside it |
 
-A fleet is redrawn until `iterate_warnings` is silent, and a change of the members is skipped if it would warn. All checkers run. A command may take 600 s, its default timeout, instead of the 90 s of the other runs:
-the hand-over of a removal sends whole models over these links.
+A fleet is redrawn until `iterate_warnings` is silent, and a change of the members is skipped if it would warn. All checkers run. A removal may take 600 s, its default timeout, instead of the 90 s of the other runs:
+its hand-over sends whole models over these links. Any other command has 150 s, since it may wait 60 s for a catch-up. For the counts below, it had 600 s too.
 
 ## Counts
 

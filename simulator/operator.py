@@ -66,6 +66,8 @@ class Operator:
         """Called with the added and the removed hosts, in the instant after a change is first adopted."""
         self.refusal_callbacks: list[Callable[[Request], None]] = []
         self.requests: list[Request] = []
+        self.change_timeout: float | None = None
+        """Replaces CHANGE_TIMEOUT_SECONDS."""
         self._fleet = fleet
         self._rounds: dict[bytes, int] = {}
         self._models: dict[bytes, bytes] = {}
@@ -178,7 +180,7 @@ class Operator:
             connectivity.majority_since,
             connectivity.connected_since[via.id],
         )
-        if request.round is None and fleet.now - since > CHANGE_TIMEOUT_SECONDS:
+        if request.round is None and fleet.now - since > (self.change_timeout or CHANGE_TIMEOUT_SECONDS):
             fleet.scheduler.report_violation(
                 "S1", f"since {since:.3f} s, a change through {via} waits for {request.waiting_for}"
             )

@@ -100,7 +100,8 @@ class StatementChecker(Checker):
             self._expect(health.level == "stalled", "a lost quorum", health.summary)
             self._expect(all(site.state != "healthy" for site in sites), "a site without a quorum", sites)
             self._expect(not health.down_since, "the peers beyond its side", health.down_since)
-        if statements.host.site in slow_sites or health.phase == "no_coordinator":
+        may_lack_coordinator = slow_sites or not has_quorum
+        if statements.host.site in slow_sites or (health.phase == "no_coordinator" and may_lack_coordinator):
             return
         self._expect(
             absent_sites <= set(health.unreachable_sites) <= absent_sites | slow_sites,

@@ -7,7 +7,7 @@ from hubfleet.ledger.roster import ALL_SITES
 from simulator.deadlines.fleets import list_warnings
 from simulator.faults.replacements import create_model
 from simulator.host import Host
-from simulator.operator import Request
+from simulator.operator import CHANGE_TIMEOUT_SECONDS, Request
 from simulator.simulation import Simulation
 
 COMMAND_NAMES = (
@@ -19,6 +19,10 @@ COMMAND_NAMES = (
     "members add",
     "members remove",
 )
+COMMAND_TIMEOUT_SECONDS = CHANGE_TIMEOUT_SECONDS + 60.0
+"""A change waits for up to 60 s for a slow catch-up (promise P4)."""
+REMOVAL_TIMEOUT_SECONDS = 600.0
+"""The default --timeout. The hand-over of a removal sends whole models over the slow links."""
 
 
 class CommandSeries:
@@ -52,6 +56,9 @@ class CommandSeries:
         simulation, operator, rng = self._simulation, self._simulation.operator, self._rng
         old_round = rng.choice([number for number in simulation.history.models if number <= via.ledger.round])
         site = rng.choice((ALL_SITES, self._slow_site))
+        operator.change_timeout = (
+            REMOVAL_TIMEOUT_SECONDS if name == "members remove" else COMMAND_TIMEOUT_SECONDS
+        )
         match name:
             case "model set":
                 return operator.set_model(via, simulation.history.models[old_round], old_round)

@@ -10,7 +10,6 @@ from typing import TextIO
 from unittest import mock
 
 from hubfleet.ledger import record
-from simulator import operator
 from simulator.checkers.p4_catch_up import CATCH_UP_TIMEOUT_SECONDS
 from simulator.checkers.p5_progress import MAX_COMMIT_GAP_SECONDS
 from simulator.deadlines.commands import CommandSeries
@@ -21,8 +20,6 @@ from simulator.simulation import Simulation
 from simulator.violation import Violation
 
 STEP_SECONDS = 0.5
-COMMAND_TIMEOUT_SECONDS = 600.0
-"""The default --timeout. The hand-over of a removal sends whole models over the slow links."""
 OUTAGE_NAMES = (
     *["the slowest site is cut off"] * 3,
     *["the slowest site loses power"] * 2,
@@ -55,7 +52,6 @@ def run_deadline_seed(
     config = draw_config(rng)
     result = DeadlineResult(seed, describe_config(config))
     with ExitStack() as stack:
-        stack.enter_context(mock.patch.object(operator, "CHANGE_TIMEOUT_SECONDS", COMMAND_TIMEOUT_SECONDS))
         stack.enter_context(patch_frame_costs())
         stack.enter_context(patch_handshake_costs())
         if config.scaled_model_bytes:

@@ -46,8 +46,11 @@ IS_DETECTED_LATE = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("round_trip_time", [0.05, 0.3, pytest.param(0.5, marks=IS_DETECTED_LATE)])
-def test_black_hole_is_detected_in_about_10_seconds(round_trip_time):
+@pytest.mark.parametrize(
+    ("round_trip_time", "timeout"),
+    [(0.05, 12), (0.3, 12), (0.5, 14), pytest.param(0.5, 12, marks=IS_DETECTED_LATE)],
+)
+def test_black_hole_is_detected_in_about_10_seconds(round_trip_time, timeout):
     sites, timeline = (Site(1, 100.0, 100.0, round_trip_time=round_trip_time),) * 3, io.StringIO()
     with Simulation(create_config(sites, settings=Settings()), 0, timeline, True) as simulation:
         run_to_round(simulation, 1)
@@ -61,4 +64,4 @@ def test_black_hole_is_detected_in_about_10_seconds(round_trip_time):
         simulation.partition([host], [remote], is_black_hole=True)
         host.loop.run_callback(lambda: context.tasks.spawn(send_large_request()))
 
-        simulation.run_until(lambda: "check the MTU" in timeline.getvalue(), 12, "the detection")
+        simulation.run_until(lambda: "check the MTU" in timeline.getvalue(), timeout, "the detection")

@@ -19,18 +19,22 @@ def test_fleet_without_a_warning_meets_its_deadlines(seed):
     assert result.violation is None, result
 
 
+def check_known_issue(seed, checker):
+    """A violation that another checker reports is no expected failure."""
+    result = run_deadline_seed(seed)
+    if result.violation and not result.violation.startswith(f"{checker} at "):
+        pytest.fail(str(result))
+    assert result.violation is None, result
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=False, reason="archive copies arrive at 2 of 100 Mbit/s")
 def test_removal_hands_over_its_rounds_in_10_minutes_at_a_round_trip_of_600_ms():
-    result = run_deadline_seed(FIRST_SEED + 312)
-
-    assert result.violation is None, result
+    check_known_issue(FIRST_SEED + 312, "S1")
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=False, reason="uploads share the uplink with the export")
 def test_fast_sites_follow_a_majority_on_the_thinnest_link_after_a_removal():
-    result = run_deadline_seed(FIRST_SEED + 1083)
-
-    assert result.violation is None, result
+    check_known_issue(FIRST_SEED + 1083, "P4")
 
 
 def test_fleets_reach_the_thresholds_of_the_warnings_in_both_precisions():
