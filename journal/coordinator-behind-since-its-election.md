@@ -13,5 +13,4 @@
 ## A later rank was not enough
 After another change of timing, the same peer took round 7 again, since no other hub's turn came within its 2 s. It now has no turn in the first attempt of an election. The next attempt, 5 s later at most, knows its status.
 
-**Open.** Of seeds 0 to 9, seed 9 still misses the scenario's limit: the peer coordinates round 6, one round behind. Its round 4 had closed empty after 12 s, and no verdict followed. The scenario's small frames take no link time,
-so [the queue of its control messages](unstated-thin-links.md) does not show the slow link either. A penalty for each hub of an empty round with unfinished shards was not tried: slow senders look the same.
+Seed 9 then still missed the limit, for [another reason](lagging-peer-became-a-hub.md).

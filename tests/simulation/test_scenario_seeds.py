@@ -45,7 +45,6 @@ SEEDS_BY_PATTERN = {
     "slow-links/uplink-1.5-mbit-in-mid-spread-sites-of-6": [4, 714],
 }
 FAILING_RUNS = {
-    ("catch-up/lagging-peer-finishes-downloads", 9),
     ("capacity/sweep-50-percent", 7),
     ("capacity/sweep-70-percent", 7),
 }

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 from contextlib import suppress
+from itertools import filterfalse
 
 import msgspec
 
@@ -17,7 +18,7 @@ from hubfleet.coordinator.round import CheckContent, Outcome, Phase, RequestShar
 from hubfleet.coordinator.round_content import RoundContent
 from hubfleet.coordinator.round_timing import RoundTiming
 from hubfleet.dissemination.record_patch import encode_patch
-from hubfleet.ledger.bitmap import encode_bitmap, has_bit, list_bits
+from hubfleet.ledger.bitmap import encode_bitmap, has_bit, list_bits, make_bitmap
 from hubfleet.ledger.record import EncodedRecord, Update
 from hubfleet.ledger.round_report import RoundReport
 from hubfleet.membership.pending_change import PendingRosterChange, ProposeChange
@@ -100,7 +101,12 @@ class Coordinator:
             if has_bit(candidates, item) and item in roster.well_connected
         ]
         hubs = election.extend_hubs(hubs, elected)
-        return hubs if len(hubs) >= roster.hub_count else election.extend_hubs(hubs, list_bits(candidates))
+        # A neighbour that lags sends few caches. Without its earlier status, it would count as UNVERIFIED.
+        lagging = make_bitmap(filterfalse(election.has_status, elevator.get_ineligible_neighbours()))
+        for peers in (candidates & ~lagging, candidates):
+            if len(hubs) < roster.hub_count:
+                hubs = election.extend_hubs(hubs, list_bits(peers))
+        return hubs
 
     async def run(self) -> Outcome:
         components, context, follower = self._components, self._context, self._components.follower

@@ -114,6 +114,9 @@ class Election:
     def own_descriptor(self) -> Descriptor:
         return self._descriptors[self._peer_id]
 
+    def has_status(self, peer_id: int) -> bool:
+        return peer_id in self._descriptors
+
     def refresh(self) -> None:
         """Increase this peer's counter and age the other descriptors. The next cycle requests a broadcast."""
         self._refresh_count += 1
