@@ -522,6 +522,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A member that lacked one pin passed the memory check](lagging-member-passed-the-memory-check.md)
 - [A part of the data directory that could not be written went unreported](partial-write-failures-unreported.md)
 - [A peer that could not publish its model called itself healthy](own-disk-error-hidden.md)
+- [A peer that lagged by ten rounds became a hub](lagging-peer-became-a-hub.md)
 - [A periodic export failed for good](export-without-attribute.md)
 - [A round named a healthy site, or none, for a dead site or a stopped majority](round-blamed-a-healthy-site.md)
 - [A round with a large config could not be exported](export-with-a-large-config.md)
@@ -601,6 +602,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Misleading output of `status`, `sites` and `members`, and a counter that fell](misleading-command-output.md)
 - [No ping found a starved hub or relay](starved-peers.md)
 - [One flipped bit stalled a round of a bare quorum](changed-parent-in-a-bare-quorum.md)
+- [One low median cost a slow site a whole upload](noisy-median-returned-a-slow-batch.md)
 - [Peers and commands after 100,000 rounds and 10,000 changes](long-history.md)
 - [Release 0.5.0 on separate machines](streaming-on-4000-peers.md)
 - [Runs of chunks in a small model](runs-of-chunks.md)

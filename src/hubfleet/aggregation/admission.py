@@ -1,7 +1,7 @@
 """The coordinator's choice of what a round includes, and with which weights. No I/O."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import TypeAlias
 
@@ -9,7 +9,7 @@ import msgspec
 
 from hubfleet.aggregation.limits import Limits, MeasuredUpdate
 from hubfleet.aggregation.manifest import Manifest, ShardMap, collect_metrics, merge_metrics
-from hubfleet.ledger.bitmap import has_bit, make_bitmap
+from hubfleet.ledger.bitmap import decode_bitmap, has_bit, make_bitmap
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Adjustment, Batch, Rejection, UpdateKey, compute_weight, get_adjustment
 from hubfleet.ledger.roster import PeerId, Roster
@@ -112,6 +112,8 @@ class BatchAdmission:
         self._owners: dict[UpdateKey, bytes] = {}
         self.returned_updates: dict[UpdateKey, MeasuredUpdate] = {}
         """The updates of the batches that return_mixed_batches removed, until they are accepted again."""
+        self.deferred_keys: set[UpdateKey] = set()
+        """Those of returned_updates that this round does not wait for, since their site is too slow."""
 
     @property
     def returned_peers(self) -> int:
@@ -133,15 +135,26 @@ class BatchAdmission:
     def compute_limits(self) -> Limits:
         return Limits.from_ledger(self._ledger, self._list_updates(), self._layout)
 
-    def return_mixed_batches(self, limits: Limits) -> list[UpdateKey]:
+    def return_mixed_batches(
+        self, limits: Limits, is_slow: Callable[[Manifest], bool] = lambda manifest: False
+    ) -> list[UpdateKey]:
         """Remove the batches that no single coefficient serves, separate their unusual updates, and return
-        their keys."""
+        their keys.
+
+        The parts of a batch that is_slow would miss this round anyway. If only this round's median caps it, it stays
+        whole for the next round instead, and the result omits its keys.
+        """
         batches = {item.id: _list_measured_updates(item, self._ledger) for item in self.accepted}
         mixed = {key: batch for key, batch in batches.items() if not limits.can_weight_together(batch)}
         updates = {item.update.key: item for batch in mixed.values() for item in batch}
-        self.separated_peers |= make_bitmap(
-            key[0] for key, item in updates.items() if not limits.is_ordinary(item)
-        )
+        split_keys: list[UpdateKey] = []
+        for manifest in (item for item in self.accepted if item.id in mixed):
+            unusual = [item for item in mixed[manifest.id] if not limits.is_ordinary(item)]
+            if unusual and is_slow(manifest) and all(self._is_newly_capped(item, limits) for item in unusual):
+                self.deferred_keys.update(manifest.keys)
+            else:
+                split_keys += (update.key for update in manifest.updates)
+                self.separated_peers |= make_bitmap(item.update.peer for item in unusual)
         self.accepted = [manifest for manifest in self.accepted if manifest.id not in mixed]
         self._owners = {key: owner for key, owner in self._owners.items() if owner not in mixed}
         self.contributors = make_bitmap(peer_id for peer_id, _ in self._owners)
@@ -149,7 +162,14 @@ class BatchAdmission:
             key[0] for key in self._owners if key[1] == self._ledger.round
         )
         self.returned_updates |= updates
-        return list(updates)
+        return split_keys
+
+    def _is_newly_capped(self, item: MeasuredUpdate, limits: Limits) -> bool:
+        """This round's record lists the peer in capped_peers, so the result is False in the next round."""
+        previous = Limits.from_ledger(self._ledger, (), self._layout)
+        was_capped = has_bit(decode_bitmap(self._ledger.record.size_history.capped_peers), item.update.peer)
+        is_between = limits.max_sample_count < item.update.sample_count <= previous.max_sample_count
+        return is_between and not was_capped and previous.is_ordinary(item)
 
     def apply_limits(self, limits: Limits) -> tuple[list[Manifest], list[Rejection]]:
         """Return the batches to include, and the rejections. Call it after return_mixed_batches."""

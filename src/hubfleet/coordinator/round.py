@@ -34,7 +34,7 @@ import msgspec
 
 from hubfleet.aggregation.admission import BatchAdmission, Submit
 from hubfleet.aggregation.limits import Limits
-from hubfleet.aggregation.manifest import ChunkLayout, ShardMap
+from hubfleet.aggregation.manifest import ChunkLayout, Manifest, ShardMap
 from hubfleet.aggregation.reduction import ReduceShard, RoundInputs, Shard
 from hubfleet.archive.progress import compute_progress
 from hubfleet.archive.space import is_archive_full
@@ -261,7 +261,22 @@ class Round:
             self.assignment.clear_slow_reports(update.peer for update in request.manifest.updates)
             bisect.insort(self._upload_times, request.upload_seconds)
             self._timing.typical_upload_seconds = self._upload_times[(len(self._upload_times) - 1) // 2]
+        elif request.manifest.keys <= self.admission.returned_updates.keys() and self._is_slow(
+            request.manifest
+        ):
+            # Its relay now learns that it must split the batch.
+            self.admission.deferred_keys.update(request.manifest.keys)
+            if self.admission.deferred_keys >= self.admission.returned_updates.keys():
+                self._timing.resend_seconds = 0.0
         return conflicts
+
+    def _is_slow(self, manifest: Manifest) -> bool:
+        """Return whether a further upload like that of manifest outlasts max_resend_seconds, by the stated rate."""
+        members, hubs = self._roster.all_by_id, self.assignment.hubs
+        owner = members[manifest.updates[0].peer]
+        remote_share = sum(members[hub].site != owner.site for hub in hubs) / len(hubs)
+        size = remote_share * (sum(manifest.chunk_sizes) or self._timing.vector_size)
+        return size / owner.uplink_bytes_per_second > self._timing.max_resend_seconds
 
     def on_content_checked(self, content: RoundContent, is_correct: bool, now: float) -> None:
         """No shard counts before this. See ReduceShard.is_confirmed."""
@@ -604,9 +619,9 @@ class Round:
         self._close(now)
 
     def _return_mixed_batches(self, limits: Limits, now: float) -> bool:
-        """Return whether any batch was removed from the admission."""
+        """Return whether any batch must be split."""
         timing, hubs = self._timing, self.assignment.hubs
-        if keys := self.admission.return_mixed_batches(limits):
+        if keys := self.admission.return_mixed_batches(limits, self._is_slow):
             # Their relays split them, and send them again.
             timing.plan_time = now
             timing.resend_seconds = self._settings.failure_timeout + timing.estimate_resend_seconds(hubs, 2.0)

@@ -78,6 +78,11 @@ class RoundTiming:
         return max(self.settings.round_period, self.settings.collect_timeout)
 
     @property
+    def max_resend_seconds(self) -> float:
+        """The upper bound of the wait for resend_seconds."""
+        return max(self.settings.collect_timeout, 2 * self.settings.failure_timeout)
+
+    @property
     def may_defer_batches(self) -> bool:
         """Whether the settings allow promise P5, and the previous rounds suggest that the fleet can keep it."""
         return (
@@ -110,7 +115,7 @@ class RoundTiming:
             self.estimate_dissemination_seconds(hubs),
         )
         timeout_time, close_limit = self._get_limits(hubs, is_empty=missing_ratio == math.inf)
-        resend_seconds = min(self.resend_seconds, max(settings.collect_timeout, 2 * settings.failure_timeout))
+        resend_seconds = min(self.resend_seconds, self.max_resend_seconds)
         if is_quorum_resending:
             # Without the lost peers, the quorum may need the slowest downlink.
             rate = min(member.downlink_bytes_per_second for member in self.ledger.roster.members)
