@@ -30,21 +30,21 @@ async def poll_members(
     An outbound-only member cannot be dialled, so its answer to a Probe counts as a handshake.
     """
     context, start_time = components.context, get_time()
-    components.links.lockout.reset_denials()
-    reports = await collect_responses(
-        peer_ids, fetch_report, MAX_CONCURRENT_REQUESTS, attempt_count, retry_delay
-    )
-    handshake_times = context.messenger.admission.handshake_times
-    silent = [peer_id for peer_id in peer_ids if peer_id not in reports]
-    send_probe = partial(context.messenger.call, request=Probe(b""), response_type=bytes)
-    if undialable := [peer_id for peer_id in silent if not context.is_dialable(peer_id)]:
-        await components.links.wait_for_routes(start_time)
-    probed = await collect_responses(undialable, send_probe, MAX_CONCURRENT_REQUESTS)
-    running = [
-        item for item in silent if item in probed or handshake_times.get(item, -math.inf) >= start_time
-    ]
-    # A member may have started after the last attempt.
-    reports |= await collect_responses(running, fetch_report, MAX_CONCURRENT_REQUESTS)
+    with components.links.lockout.suspend_limit():
+        reports = await collect_responses(
+            peer_ids, fetch_report, MAX_CONCURRENT_REQUESTS, attempt_count, retry_delay
+        )
+        handshake_times = context.messenger.admission.handshake_times
+        silent = [peer_id for peer_id in peer_ids if peer_id not in reports]
+        send_probe = partial(context.messenger.call, request=Probe(b""), response_type=bytes)
+        if undialable := [peer_id for peer_id in silent if not context.is_dialable(peer_id)]:
+            await components.links.wait_for_routes(start_time)
+        probed = await collect_responses(undialable, send_probe, MAX_CONCURRENT_REQUESTS)
+        running = [
+            item for item in silent if item in probed or handshake_times.get(item, -math.inf) >= start_time
+        ]
+        # A member may have started after the last attempt.
+        reports |= await collect_responses(running, fetch_report, MAX_CONCURRENT_REQUESTS)
     return reports, set(running).difference(reports)
 
 
