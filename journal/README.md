@@ -591,6 +591,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A round closes without its last percent](last-percent.md)
 - [A rounded update exceeded `--max-update-norm` after a switch to `exact`](rounded-update-after-a-switch-to-exact.md)
 - [A site missed the candidate's heartbeat after a change of its parent](new-parent-in-the-heartbeat-tree.md)
+- [A slow coordinator never received the reports about itself](reports-queued-behind-the-shard.md)
 - [A slow majority committed rounds faster than they left it](slow-majority.md)
 - [A voter with memory for under two models stopped the fleet for good](short-voter-stopped-the-fleet.md)
 - [Each change rewrote the whole log](logs-were-rewritten-whole.md)
@@ -613,6 +614,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [The chunk format](chunk-format.md)
 - [The CPU time of a box from its model to its update](update-passes.md)
 - [The fixed cost of a round](fixed-cost-of-a-round.md)
+- [The limit of denied dials hid a running member from a survey](lockout-limit-stopped-a-survey.md)
 - [The limits on 1,000 peers](limits-on-1000-peers.md)
 - [The roles of a large fleet](large-fleet-roles.md)
 - [The running sums ignored the memory limit](sums-ignored-the-memory-limit.md)

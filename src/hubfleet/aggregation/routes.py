@@ -37,6 +37,19 @@ async def send_report(context: PeerContext, plan: Plan, report: Message) -> None
         await context.messenger.call(plan.coordinator, report, bool, may_forward=True)
 
 
+async def send_report_past_shard(context: PeerContext, plan: Plan, report: Message) -> None:
+    """Use a new connection if a shard for the coordinator fills the pooled one, where report would time out."""
+    messenger = context.messenger
+    if messenger.is_sending_to(plan.coordinator) and context.is_dialable(plan.coordinator):
+        with (
+            contextlib.suppress(OSError),
+            contextlib.closing(await messenger.open_channel(plan.coordinator)) as channel,
+        ):
+            await channel.call(report, bool, messenger.request_timeout)
+            return
+    await send_report(context, plan, report)
+
+
 class Routes:
     def __init__(self, context: PeerContext, links: Links, current_plan: CurrentPlan) -> None:
         self.get_ineligible_neighbours: Callable[[], set[int]] = set

@@ -18,7 +18,7 @@ import msgspec
 from hubfleet.aggregation.admission import Submit
 from hubfleet.aggregation.manifest import encode_shard_map
 from hubfleet.aggregation.progress import MAX_PLAN_AGE_HEARTBEATS
-from hubfleet.aggregation.routes import send_report
+from hubfleet.aggregation.routes import send_report, send_report_past_shard
 from hubfleet.aggregation.shard_admission import ShardDeferredError, UploadId, wait_for_admission
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.aggregation.vector_store import CHECKSUM_ERROR_REASON
@@ -275,7 +275,8 @@ class Upload:
             if owner in plan.hubs and (owner, plan.id) not in self._reported_hubs:
                 self._reported_hubs.add((owner, plan.id))
                 site_count = len(self._context.roster.by_site) * len(self._list_hubs(plan)) // len(plan.hubs)
-                self._context.tasks.spawn(send_report(self._context, plan, ReportSlowHub(owner, site_count)))
+                send = send_report_past_shard if owner == plan.coordinator else send_report
+                self._context.tasks.spawn(send(self._context, plan, ReportSlowHub(owner, site_count)))
         # An exclusion ends with its round, so an upload that spans rounds first sends what no peer has.
         keeps_confirmed = self.has_missed_round and bool(self._unconfirmed)
         for index, owner in enumerate(self._shard_owners):
