@@ -655,6 +655,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Baseline](baseline.md)
 - [Contradictions between the documents](document-contradictions.md)
 - [Independent promise check](promise-check.md)
+- [Leads from the independent tests of release 0.6.0](leads-from-the-tests-of-0.6.md)
 - [Review of the checks that changed for release 0.6.0](review-of-the-checks-of-0-6.md)
 - [The calibration of a link failed under load](link-measurement-under-load.md)
 - [The promise check of the controls and the compact precision](check-of-the-controls.md)
