@@ -104,9 +104,9 @@ def test_invalid_commands_change_nothing(create_workload, tmp_path):
         (tmp_path / file_name).write_bytes(content)
 
     for arguments, text in (
-        ((), "either --round, or --file"),
-        (("--round", 2, "--file", tmp_path / "valid"), "either --round, or --file"),
-        (("--round", 2, "--statistics", "*"), "either --round, or --file"),
+        ((), "either --round or --file"),
+        (("--round", 2, "--file", tmp_path / "valid"), "either --round or --file"),
+        (("--round", 2, "--statistics", "*.ema"), "matches the whole name of no"),
         (("--round", 10**6), "round 1000000"),
         (("--round", 1), "round 1 was pruned"),
         (("--file", tmp_path / "missing"), "No such file"),
