@@ -132,10 +132,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Whole sites have missed the roll call for 15 minutes.
+      # Only the site's own peers have its series. Without the offset, their later scrape would restart `for`.
       - alert: HubfleetSiteIdle
         expr: >
           max by (job, site) (hubfleet_site_included_ratio and on (job, instance)
-            (hubfleet_round >= on (job) group_left job:hubfleet_round:max and hubfleet_round_updates > 0)) == 0
+            (hubfleet_round >= on (job) group_left job:hubfleet_round:max offset 2m and hubfleet_round_updates > 0)) == 0
         for: 30m
         labels: {severity: warning}
         annotations:

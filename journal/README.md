@@ -456,6 +456,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [`config set` could not lift the refusal of a Flower app](flower-default-config-was-checked.md)
 - [`config set` replaced a Flower schedule, and weights were rounded](flower-config-and-weights.md)
 - [`evaluate` left three kinds of changes in the module](evaluate-left-changes-behind.md)
+- [A change in every round hid that trainers were dead](frequent-changes-hid-dead-trainers.md)
 - [A faulty metric in small batches](faulty-metric-in-small-batches.md)
 - [A Flower app without its pyproject.toml swapped layers](flower-without-project.md)
 - [A Flower client with partial replies missed a replaced backbone](flower-replaced-backbone.md)
@@ -469,6 +470,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A weight from an optional metric passed the Flower check](flower-optional-metric.md)
 - [A wrapped Flower strategy lost round 0 and its config](flower-wrapped-strategy.md)
 - [After `resume`, every box trained on the last paused round](training-on-a-paused-round.md)
+- [An export made a box without a trainer "healthy, still training"](export-counted-as-a-trainer.md)
 - [Any `evaluate` crashed a trainer with a read-only backbone](evaluate-wrote-to-a-mapped-backbone.md)
 - [Every box trained on partition 0](flower-client-called-for-another-partition.md)
 - [Flower apps are checked by their source code, and refused by default](flower-source-check.md)
@@ -558,6 +560,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [The dashboard marked ordinary values, and missed an infinite loss](dashboard-marked-ordinary-values.md)
 - [The dashboard omitted pins and rollbacks](dashboard-omitted-pins-and-rollbacks.md)
 - [The empty round of a change counted as a round in which every trainer failed](change-rounds-in-monitoring.md)
+- [The evaluator loop replaced an operator's pin with a worse round](evaluator-loop-overrode-the-operator.md)
 - [The manual contradicted itself, and few of its examples ran in tests](manual-contradicted-itself.md)
 - [The manual's evaluator loop rolled production back](evaluator-loop-rolled-production-back.md)
 - [Which site and phase a round waited for](round-reports.md)
@@ -616,6 +619,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [The fixed cost of a round](fixed-cost-of-a-round.md)
 - [The limit of denied dials hid a running member from a survey](lockout-limit-stopped-a-survey.md)
 - [The limits on 1,000 peers](limits-on-1000-peers.md)
+- [The metrics and `members` called running boxes absent](running-boxes-were-called-absent.md)
 - [The roles of a large fleet](large-fleet-roles.md)
 - [The running sums ignored the memory limit](sums-ignored-the-memory-limit.md)
 - [The tail of a delta's spread](delta-spread.md)

@@ -105,6 +105,8 @@ class MonitoringRun:
 
     def _run_with_changes(self, seconds: float) -> None:
         simulation, rng, count = self._simulation, self._rng, self._rng.choice((0, 0, 1, 3))
+        if "repeat_changes" in self._fault_names:  # Every round then has a change.
+            count = math.ceil(seconds / self._context.heartbeat)
         for _ in range(count):
             simulation.run_for(seconds / (count + 1))
             latest_round, kind = simulation.history.latest_round, rng.choice(("pin", "config", "rollback"))

@@ -242,6 +242,7 @@ class StatementChecker(Checker):
             key = statements.host.peer, labels
             self._expect(total >= self._wan_totals.get(key, 0), "a WAN counter", (labels, total))
             self._wan_totals[key] = total
+        self._check_idle_sites(statements)
         faults = self._log.select(statements.start_time - self.settle_seconds, now)
         is_quiet = statements.host.is_enrolled and all(fault.kind in ("clock", "removal") for fault in faults)
         if is_quiet and "hubfleet_round_updates" in metrics and statements.health.round:
@@ -250,3 +251,18 @@ class StatementChecker(Checker):
             self._expect(
                 set(ratios.values()) == {1} or self._has_split_round(), "the included ratios", ratios
             )
+
+    def _check_idle_sites(self, statements: Statements) -> None:
+        """No number of changes keeps the included ratio of a site without trainers above 0."""
+        now = self.fleet.now
+        faults = self._log.select(statements.start_time - 2 * self.settle_seconds, now)
+        if statements.host.is_enrolled and self._is_stable(statements, self.settle_seconds):
+            if any(
+                fault.kind not in ("no trainer", "clock") and fault.end_time > fault.start_time
+                for fault in faults
+            ):
+                return
+            trained_hosts = set(self.fleet.hosts) - self._log.select_hosts(now, now, "no trainer")
+            for (site,), ratio in statements.metrics.get("hubfleet_site_included_ratio", {}).items():
+                if all(host.site != site for host in trained_hosts):
+                    self._expect(ratio == 0, "an idle site", (site, ratio))

@@ -10,10 +10,12 @@ from tests.manual.examples import read_example, run_example_fleet, start_script
 from tests.programs import find_program
 
 EVALUATOR_SOURCE = """
-import hashlib, pathlib, sys
+import hashlib, pathlib, subprocess, sys
 
 score_path = pathlib.Path("scores", hashlib.sha256(pathlib.Path(sys.argv[1]).read_bytes()).hexdigest())
 print(int(score_path.read_text() if score_path.exists() else pathlib.Path("scores", "default").read_text()))
+if (hook_path := score_path.with_suffix(".sh")).exists():
+    subprocess.run(["bash", hook_path.replace("hook.sh")], stdout=sys.stderr, check=True)
 with open("evaluations", "a") as file:
     file.write(".")
 """
@@ -33,6 +35,11 @@ class Evaluator:
         name = "default" if round_number is None else self.client.get_round(round_number).model_hash
         (path := self.fleet.directory / "score.tmp").write_text(str(score))
         path.replace(self.fleet.directory / "scores" / name)
+
+    def set_hook(self, round_number, script):
+        """Run script once, during the next evaluation of round_number."""
+        name = f"{self.client.get_round(round_number).model_hash}.sh"
+        (self.fleet.directory / "scores" / name).write_text(script)
 
     def list_trained_rounds(self, count):
         def list_rounds():
@@ -104,3 +111,17 @@ def test_loop_pins_nothing_until_the_operator_has_pinned_a_round(evaluator):
         evaluator.wait_for_evaluations(5)
 
     assert evaluator.list_pins() == [best_round]
+
+
+@pytest.mark.parametrize("is_unpinned", [False, True])
+def test_loop_keeps_what_the_operator_commits_while_it_scores_the_old_pin(evaluator, is_unpinned):
+    old_round, best_round, _ = evaluator.list_trained_rounds(3)
+    evaluator.set_score(old_round, 0)
+    evaluator.set_score(best_round, 100)
+    evaluator.fleet.run_script(f"hubfleet model pin {old_round}")
+    evaluator.set_hook(old_round, "hubfleet model " + ("unpin" if is_unpinned else f"pin {best_round}"))
+
+    with evaluator.run_loop():
+        evaluator.wait_for_evaluations(4)
+
+    assert evaluator.list_pins() == [old_round, None if is_unpinned else best_round]

@@ -121,6 +121,11 @@ CASES = {
     "single disk error": ({"hubfleet_storage_failing": [0] * (MINUTE_COUNT - 2) + [1, 0, 0]}, {}, []),
     "absent site": ({"hubfleet_absent_sites": 1}, {}, ["SitesAbsent"]),
     "idle site": ({'hubfleet_site_included_ratio{site="a"}': 0}, {}, ["SiteIdle"]),
+    "idle site that is scraped later": (
+        {'hubfleet_site_included_ratio{site="a"}': 0, "hubfleet_round": [1, 1, *list_rounds()[:-2]]},
+        {},
+        ["SiteIdle"],
+    ),
     "late site": ({'hubfleet_site_included_ratio{site="a"}': ([0] * 10 + [1] * 5) * 3}, {}, []),
     "suspended": ({"hubfleet_suspended": 1}, {}, ["PeerSuspended"]),
     "suspended during a recovery": ({"hubfleet_suspended": change_at(38, 0, 1)}, {}, []),

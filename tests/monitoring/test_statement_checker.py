@@ -12,6 +12,7 @@ from hubfleet.coordinator.outages import OutageTracker
 from hubfleet.coordinator.round_recorder import RoundRecorder
 from hubfleet.ledger.record import EncodedRecord
 from hubfleet.ledger.roster import Settings
+from hubfleet.peer.training_history import TrainingHistory
 from simulator import FleetConfig, Simulation
 from simulator.checkers.statements import StatementChecker
 from simulator.config import Site
@@ -52,6 +53,10 @@ def count_the_rounds_of_changes(monkeypatch):
     monkeypatch.setattr(EncodedRecord, "is_change_only", False)
 
 
+def exempt_every_round_with_a_change(monkeypatch):
+    monkeypatch.setattr(TrainingHistory, "_extend_span", lambda self, record: None)
+
+
 def blame_the_last_arrival(monkeypatch):
     monkeypatch.setattr(RoundRecorder, "_list_last_peers", lambda self, live_peers: {})
 
@@ -80,6 +85,7 @@ def find_violation(seed, fault_names, round_period):
         (ignore_clock_shifts, ["stop_hosts", "shift_clocks"], 8.0, "the start of an outage"),
         (trust_a_removed_peer, ["remove_host"], 8.0, "the members after its removal"),
         (count_the_rounds_of_changes, ["shift_clocks"], 8.0, "the updates of a round"),
+        (exempt_every_round_with_a_change, ["drop_trainers", "repeat_changes"], 8.0, "an idle site"),
         (blame_the_last_arrival, ["stop_hosts"], 3.0, "the cause of a slow round|a stopped quorum"),
     ],
 )

@@ -13,6 +13,7 @@ from hubfleet.api.monitoring.diagnosis import is_locked_out, list_absent_sites
 from hubfleet.api.monitoring.statistics import RoundEntry, compute_outages, compute_site_statistics
 from hubfleet.api.monitoring.views import RoundTimes, SiteStatistics
 from hubfleet.coordinator.outages import estimate_report_shift
+from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.round_report import RoundReport
 from hubfleet.peer.peer import Peer
 from hubfleet.runtime.tasks import get_time
@@ -38,13 +39,17 @@ class RoundMetrics(Collector):
         self._components = peer.components
         self._history = peer.training_history
         self._has_all_sites = has_all_sites
+        self._is_quorum_heard = peer.is_quorum_heard
 
     def _compute_statistics(self, entries: list[RoundEntry], names: set[str]) -> list[SiteStatistics]:
-        """Each site gets the newest of entries that has an update of it, or else the oldest."""
+        """Each site gets the newest of entries that has an update of it, or else the oldest. An idle one gets 0."""
         roster, sites = self._components.context.roster, {}
+        active_peers = ~self._history.idle_peers
         for entry in entries:
-            for site in compute_site_statistics(roster, [entry], RoundReport(), names):
-                if site.max_arrival_seconds is not None or not entry.summary.change:
+            span_owners = {entry.summary.round: active_peers}
+            for site in compute_site_statistics(roster, [entry], RoundReport(), names, span_owners):
+                is_idle = not active_peers & make_bitmap(roster.by_site[site.name])
+                if site.max_arrival_seconds is not None or not entry.summary.change or is_idle:
                     sites[site.name] = site
         return list(sites.values())
 
@@ -60,7 +65,9 @@ class RoundMetrics(Collector):
         outage_report = RoundReport.decode(context.ledger.record.body.report)
         clock_offset = context.get_unix_time() - get_time()
         clock_shift = estimate_report_shift(outage_report, self._components.follower, clock_offset)
-        down_since, last_heard = compute_outages(outage_report, roster, clock_shift)
+        down_since, last_heard = compute_outages(
+            outage_report, roster, clock_shift, is_current=self._is_quorum_heard()
+        )
         samples: dict[tuple[str, ...], list[tuple[Any, ...]]] = {
             ("round_phase_seconds", "Duration of a phase.", "phase"): [*times.phase_seconds.items()],
             ("round_waited_for", "1 for a site that ended the slowest phase.", "phase", "site"): [
@@ -195,7 +202,7 @@ class PeerMetrics(Collector):
         return [
             (
                 "round_updates",
-                "Updates in the latest record that is not the empty one of a change.",
+                "Updates in the latest record that has any, or has waited for them.",
                 len(records[-1].updates) if (records := self._peer.training_history.records) else None,
             ),
             (

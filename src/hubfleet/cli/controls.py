@@ -86,10 +86,21 @@ class SiteCommand(ControlCommand):
 
 @expand_option_groups
 def pin_round(
-    round_number: Annotated[int, typer.Argument(metavar="ROUND", min=0)], command: SiteCommand
+    round_number: Annotated[int, typer.Argument(metavar="ROUND", min=0)],
+    command: SiteCommand,
+    expected_round: Annotated[
+        int | None,
+        typer.Option("--if-pinned", metavar="ROUND", min=0, help="Refuse unless these sites have this pin."),
+    ] = None,
 ) -> None:
     """Hold data/model.safetensors at ROUND while training goes on. Without --site, this replaces all pins."""
     pins = dict.fromkeys(command.list_scopes(), round_number)
+    # The change is signed for this roster, so a later pin with the same or a higher priority makes it invalid.
+    roster = command.ledger.roster
+    for site in () if expected_round is None else command.sites or roster.by_site:
+        if (pinned_round := roster.find_pinned_round(site)) != expected_round:
+            pin = "no pin" if pinned_round is None else f"round {pinned_round} pinned"
+            raise ChangeRefusedError(f"--if-pinned is {expected_round}, but site {site!r} has {pin}")
     if not command.client.get_holders(round_number):
         raise UnavailableError(f"no holder of round {round_number} can be reached")
     command.commit_values(f"round {round_number} is pinned for {command.format_sites()}", pins=pins)

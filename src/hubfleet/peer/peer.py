@@ -104,7 +104,7 @@ class Peer:
         self.schedule = TrainingSchedule()
         self.training_history = TrainingHistory(context, components.follower)
         self.has_trainer_contact = False
-        """Whether anyone has asked this process for a training or a model, submitted an update, or skipped a round."""
+        """Whether anyone has asked this process for a training or a model's config, submitted, or skipped a round."""
         self._submitting_rounds: list[int] = []
         """The base round of each running submission. An update is not pending until it is encoded."""
         self.trainer_warning: str | None = None
@@ -431,7 +431,6 @@ class Peer:
 
     async def get_model(self, round_number: int) -> Buffer:
         """Return the verified safetensors file. Raises NotFoundError or UnavailableError."""
-        self.has_trainer_contact = True
         return await self.components.history.fetch_model(await self._fetch_commit(round_number))
 
     def get_partition(self) -> tuple[int, int]:

@@ -1,7 +1,7 @@
 """Explains in one line what the open round is waiting for, and what is wrong. No I/O."""
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 
@@ -14,7 +14,7 @@ from hubfleet.api.schema import Status
 from hubfleet.archive.space import is_archive_full
 from hubfleet.consensus.messages import Condition, Heartbeat
 from hubfleet.coordinator.round_timing import COMMIT_RESERVE_SECONDS, EXPORT_SECONDS
-from hubfleet.ledger.bitmap import decode_bitmap, list_bits
+from hubfleet.ledger.bitmap import decode_bitmap, list_bits, make_bitmap
 from hubfleet.ledger.genesis import BOOTSTRAP_WINDOW_HOURS
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import EncodedRecord
@@ -67,9 +67,20 @@ def is_locked_out(status: StatusView) -> bool:
     return status.membership == "removed" or status.denial_reason is not None
 
 
+def get_heard_peers(ledger: Ledger) -> int:
+    """Return the bitmap of the peers that answered the latest record's liveness check.
+
+    Its live_peers omit those with a disk error, which its report does not list as outages.
+    """
+    report = RoundReport.decode(ledger.record.body.report)
+    absent_peers = make_bitmap(peer_id for _, peer_ids in report.outages for peer_id in peer_ids)
+    heard_peers = ledger.roster.get_electorate(ledger.round) & ~absent_peers if report.time else 0
+    return ledger.record.live_peers | heard_peers
+
+
 def list_absent_sites(ledger: Ledger) -> list[str]:
     """Return the sites of which no peer answered the liveness check of the latest record."""
-    live_peers = set(list_bits(ledger.record.live_peers))
+    live_peers = set(list_bits(get_heard_peers(ledger)))
     return _list_sites_without(live_peers, ledger.roster) if live_peers else []
 
 
@@ -101,6 +112,8 @@ class Observation:
     """TlsNetwork.get_other_versions."""
     training_records: Sequence[EncodedRecord] = ()
     """TrainingHistory.records."""
+    span_owners: Mapping[int, int] = field(default_factory=dict)
+    """TrainingHistory.span_owners."""
     outage_report: RoundReport = field(default_factory=RoundReport)
     """That of fleet_status, or else the latest record's."""
     clock_shift: float = 0.0
@@ -175,7 +188,7 @@ class Observation:
         active = ordinary_count = 0
         for entry in reversed(self.recent_rounds):
             active |= entry.included_peers if ordinary_count < RECENT_UPDATE_ROUND_COUNT else 0
-            ordinary_count += entry.is_ordinary
+            ordinary_count += entry.is_ordinary or bool(self.span_owners.get(entry.summary.round))
         for base_round in range(
             ledger.round - RECENT_UPDATE_ROUND_COUNT, ledger.round
         ):  # For a restarted peer.
@@ -445,6 +458,7 @@ def _list_fleet_problems(observation: Observation) -> list[str]:
     if not body.round and idle_sites:
         problems.append(f"no update yet from sites: {format_list(idle_sites)}")
     for record in observation.training_records[-1:]:
-        if record.round and not (record.body.batches or record.body.change or observation.follows_pause):
+        is_due = not record.body.change or observation.span_owners.get(record.round) == 0
+        if record.round and is_due and not (record.body.batches or observation.follows_pause):
             problems.append(f"round {record.round:,} included no update")
     return problems

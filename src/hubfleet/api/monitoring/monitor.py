@@ -59,7 +59,13 @@ class FleetMonitor:
         entries = await round_log.fetch_entries(range(latest_round, 0, -1)[: round_count + 1])
         await round_log.replaced_updates.refresh_keys(range(latest_round, 0, -1)[:round_count])
         observation = await self._observe_fleet()
-        summarize = partial(round_log.summarize_sites, observation.ledger.roster, entries, round_count)
+        summarize = partial(
+            round_log.summarize_sites,
+            observation.ledger.roster,
+            entries,
+            round_count,
+            observation.span_owners,
+        )
         return list_sites(observation, await self._context.disk.run(summarize))  # 2 ms of CPU for each round.
 
     async def fetch_overview(self) -> Overview:
@@ -127,6 +133,7 @@ class FleetMonitor:
             is_cleanup_pending=idle_seconds < cleanup_seconds,
             is_connecting=is_connecting,
             training_records=self._peer.training_history.records,
+            span_owners=self._peer.training_history.span_owners,
             outage_report=report,
             clock_shift=clock_shift,
             other_versions=self._get_other_versions(),

@@ -34,7 +34,8 @@ def build_overview(observation: Observation, round_log: RoundLog, held_keys: Ite
         if (member := ledger.roster.all_by_id.get(peer_id))
     ]
     sites = list_sites(
-        observation, round_log.summarize_sites(ledger.roster, entries, DEFAULT_SITE_ROUND_COUNT)
+        observation,
+        round_log.summarize_sites(ledger.roster, entries, DEFAULT_SITE_ROUND_COUNT, observation.span_owners),
     )
     is_liveness_known = all(site.state != "unknown" for site in sites)
     pins = ((site, ledger.roster.find_pinned_round(site)) for site in ledger.roster.by_site)

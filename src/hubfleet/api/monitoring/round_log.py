@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import msgspec
 
@@ -93,7 +93,7 @@ class RoundLog:
         )
 
     def summarize_sites(
-        self, roster: Roster, entries: list[RoundEntry], round_count: int
+        self, roster: Roster, entries: list[RoundEntry], round_count: int, span_owners: Mapping[int, int]
     ) -> list[SiteStatistics]:
         """entries has the last round_count rounds, and the one before them, from which the WAN bytes count."""
         rounds, (key, results) = [entry.summary.round for entry in entries], self._site_statistics
@@ -104,7 +104,7 @@ class RoundLog:
             is_complete = earlier_round <= 0 and rounds[:1] == [1]
             reports = (RoundReport.decode(entry.encoded_report) for entry in entries if not is_complete)
             earlier = next((report for report in reports if report.sites), RoundReport())
-            results = compute_site_statistics(roster, window, earlier, roster.by_site, owners)
+            results = compute_site_statistics(roster, window, earlier, roster.by_site, span_owners, owners)
             self._site_statistics = (rounds, round_count, roster.version, len(owners)), results
         return results
 

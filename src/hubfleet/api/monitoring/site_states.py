@@ -7,7 +7,7 @@ import msgspec
 
 from hubfleet.api.monitoring.diagnosis import CONDITION_LABELS, Observation
 from hubfleet.api.monitoring.views import SiteState, SiteStatistics, SiteView
-from hubfleet.ledger.bitmap import decode_bitmap, list_bits
+from hubfleet.ledger.bitmap import decode_bitmap, list_bits, make_bitmap
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import index_keys
 
@@ -65,16 +65,22 @@ def _compute_site_lags(observation: Observation) -> dict[str, int]:
             for base_round, peers in index_keys(record.updates).items():
                 owners[base_round] = owners.get(base_round, 0) | peers
     base_rounds: dict[str, int] = {}
+    spans = list(observation.span_owners.items())
     unseen = ledger.roster.bitmap
     for base_round, peers in sorted(owners.items(), reverse=True):
         for peer_id in list_bits(peers & unseen):
             base_rounds.setdefault(ledger.roster.by_id[peer_id].site, base_round)
         unseen &= ~peers
     due_rounds = _list_due_rounds(ledger, min(base_rounds.values(), default=ledger.round) + 1)
-    return {
-        site: max(0, len(due_rounds) - bisect.bisect_right(due_rounds, base_round) - 1)
-        for site, base_round in base_rounds.items()
-    }
+    lags = {}
+    for site, base_round in base_rounds.items():
+        lags[site] = max(0, len(due_rounds) - bisect.bisect_right(due_rounds, base_round) - 1)
+        site_peers = make_bitmap(ledger.roster.by_site[site])
+        for last_round, peers in reversed(spans):
+            if last_round <= base_round or peers & site_peers:
+                break
+            lags[site] += 1
+    return lags
 
 
 def _list_due_rounds(ledger: Ledger, first_round: int) -> list[int]:

@@ -3,7 +3,7 @@
 import math
 import statistics
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from struct import iter_unpack
@@ -120,9 +120,13 @@ def compute_site_statistics(
     entries: Sequence[RoundEntry],
     earlier: RoundReport,
     sites: Iterable[str],
+    span_owners: Mapping[int, int],
     replaced_owners: Iterable[int] = (),
 ) -> list[SiteStatistics]:
-    """entries is ascending. The WAN bytes count from the totals of earlier. See SiteStatistics for replaced_owners."""
+    """entries is ascending. The WAN bytes count from the totals of earlier.
+
+    See TrainingHistory for span_owners, and SiteStatistics for replaced_owners.
+    """
     arrivals: dict[str, list[float]] = {site: [] for site in sorted(sites)}
     values: dict[str, defaultdict[str, list[float]]] = {site: defaultdict(list) for site in arrivals}
     latest, results = dict(earlier.sites), []
@@ -144,18 +148,19 @@ def compute_site_statistics(
                         missing_metrics[site].append(name)
     last_counts = Counter(site for entry in entries for site in entry.brief_report.last_sites["collect"])
     # A round without updates, as in a pause, says nothing about a single site.
-    active = [entry for entry in entries if entry.included_peers | entry.rejected_peers]
-    electorates = [
-        entry.included_peers | entry.rejected_peers
-        if entry.summary.change
-        else roster.get_electorate(entry.summary.round)
-        for entry in active
-    ]
+    active, electorates = [], []
+    for entry in entries:
+        round_number, owners = entry.summary.round, entry.included_peers | entry.rejected_peers
+        if owners or span_owners.get(round_number):
+            exempt_peers = span_owners.get(round_number, -1) & ~owners if entry.summary.change else 0
+            active.append(entry)
+            electorates.append(roster.get_electorate(round_number) & ~exempt_peers)
     replaced_counts = Counter(replaced_owners)
     for site, seconds in arrivals.items():
         peers = make_bitmap(roster.by_site[site])
         member_count = sum((peers & electorate).bit_count() for electorate in electorates)
-        expected_count = max(1, member_count)
+        included_count = sum((peers & entry.included_peers).bit_count() for entry in active)
+        late_count = sum((peers & entry.late_peers).bit_count() for entry in active)
         rejected_count = sum((peers & entry.rejected_peers).bit_count() for entry in active)
         replaced_count = sum(replaced_counts[peer_id] for peer_id in roster.by_site[site])
         first, last = earlier.sites.get(site, SiteReport()), latest.get(site, SiteReport())
@@ -164,8 +169,8 @@ def compute_site_statistics(
                 site,
                 peers.bit_count(),
                 len(entries),
-                sum((peers & entry.included_peers).bit_count() for entry in active) / expected_count,
-                sum((peers & entry.late_peers).bit_count() for entry in active) / expected_count,
+                included_count / member_count if member_count else None,
+                late_count / member_count if member_count else None,
                 (rejected_count + replaced_count) / max(1, member_count + replaced_count),
                 statistics.median_high(seconds) if seconds else None,
                 max(seconds, default=None),

@@ -91,15 +91,17 @@ class RoundSummary(msgspec.Struct, frozen=True):
 class SiteStatistics(msgspec.Struct, frozen=True):
     """Over a range of rounds. A share counts the site's peers in each round that has any update.
 
-    A change does not wait for updates, so its round counts only for their owners.
+    A change does not wait for updates, so its round counts only for their owners. The last round of a span of
+    TrainingHistory also counts for the peers without an update in that span.
     """
 
     name: str
     peer_count: int
     round_count: int
     """Of the rounds that the figures cover."""
-    included_share: float
-    late_share: float
+    included_share: float | None
+    late_share: float | None
+    """Both are None if no round counts for the site, as after a long pause."""
     rejected_share: float
     """Each update that a new model has rejected adds 1 to its numerator and its denominator."""
     median_arrival_seconds: float | None

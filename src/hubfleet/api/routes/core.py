@@ -63,7 +63,7 @@ class Routes:
         self._registry = registry
         # All sites take 40 ms, and the route needs no token.
         self._render_round_metrics = lru_cache(2)(
-            lambda record_hash, sites: generate_latest(RoundMetrics(peer, sites == "all"))
+            lambda record_hash, has_quorum, sites: generate_latest(RoundMetrics(peer, sites == "all"))
         )
         self._upload_slots = RequestSlots(min(MAX_CONCURRENT_BODIES, max_transfer_count))
         self._download_slots = RequestSlots(min(MAX_CONCURRENT_BODIES, max_transfer_count))
@@ -208,7 +208,8 @@ class Routes:
     async def get_metrics(self, request: web.Request) -> web.Response:
         if (sites := read_query(request, ("sites",)).get("sites", "own")) not in ("own", "all"):
             raise BadRequestError(f"sites must be own or all, got {sites!r}")
-        round_metrics = self._render_round_metrics(self._peer.components.context.ledger.record.hash, sites)
+        record_hash = self._peer.components.context.ledger.record.hash
+        round_metrics = self._render_round_metrics(record_hash, self._peer.is_quorum_heard(), sites)
         body = generate_latest(self._registry) + round_metrics
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 

@@ -7,6 +7,7 @@ from typing import Annotated
 import msgspec
 from aiohttp import web
 
+from hubfleet.api.monitoring.diagnosis import get_heard_peers
 from hubfleet.api.routes.bodies import (
     STALL_TIMEOUT_SECONDS,
     create_json_response,
@@ -71,7 +72,7 @@ class MemberRoutes:
             await self._peer.wait_for_start()
             await self._peer.changes.refresh_ledger()
         ledger = await self._peer.get_ledger()
-        roster, live_peers = ledger.roster, ledger.record.live_peers
+        roster, live_peers = ledger.roster, get_heard_peers(ledger)
         members = [
             MemberView(
                 member.name,

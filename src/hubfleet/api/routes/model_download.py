@@ -66,6 +66,7 @@ class ModelDownload:
         response = self._response
         response.content_length = model_size
         if OMIT_CONFIG_HEADER not in self._request.headers:
+            self._peer.has_trainer_contact = True  # An export or an audit omits the trainers' config.
             response.headers[CONFIG_HEADER] = json.dumps(self._peer.get_config(self._round_number))
         if record_hash := self._peer.find_record_hash(self._round_number):
             response.headers[RECORD_HASH_HEADER] = record_hash.hex()
