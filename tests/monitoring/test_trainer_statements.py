@@ -3,6 +3,7 @@
 import asyncio
 from functools import partial
 
+import msgspec
 import pytest
 
 from hubfleet.api.metrics import PeerMetrics, RoundMetrics
@@ -134,3 +135,17 @@ def test_metrics_of_a_peer_without_a_quorum_call_no_box_down():
         simulation.run_for(SETTLE_SECONDS)
 
         assert list_outage_metrics() == ["hubfleet_peer_last_heard_timestamp_seconds"]
+
+
+def test_earlier_rounds_of_a_moved_box_count_for_its_former_site():
+    with run_fleet(3, 2, 2) as fleet:
+        simulation, (host, _, moved_host, *_) = fleet.simulation, fleet.hosts
+        moved_host.kill()
+        simulation.wait_for_round(8, [host])
+        commit_change(simulation, updated=[msgspec.structs.replace(moved_host.member, site="s1")])
+        simulation.run_for(1.0)
+
+        sites = fetch_sites(fleet, host, 5)
+
+        assert (sites["s0"].peer_count, sites["s1"].peer_count) == (2, 3)
+        assert sites["s0"].included_share < sites["s1"].included_share == 1

@@ -7,7 +7,7 @@ from collections.abc import Mapping, Sequence
 import msgspec
 
 from hubfleet.api.monitoring.replaced_updates import ReplacedUpdateSurveys
-from hubfleet.api.monitoring.statistics import RoundEntry, compute_site_statistics
+from hubfleet.api.monitoring.statistics import RoundEntry, compute_site_statistics, list_moves
 from hubfleet.api.monitoring.views import RoundSummary, RoundTimes, SiteStatistics
 from hubfleet.components import PeerComponents
 from hubfleet.errors import HubfleetError
@@ -104,7 +104,10 @@ class RoundLog:
             is_complete = earlier_round <= 0 and rounds[:1] == [1]
             reports = (RoundReport.decode(entry.encoded_report) for entry in entries if not is_complete)
             earlier = next((report for report in reports if report.sites), RoundReport())
-            results = compute_site_statistics(roster, window, earlier, roster.by_site, span_owners, owners)
+            moves = list_moves(self._context.genesis.roster, self._context.ledger.admin_changes)
+            results = compute_site_statistics(
+                roster, window, earlier, roster.by_site, span_owners, owners, moves
+            )
             self._site_statistics = (rounds, round_count, roster.version, len(owners)), results
         return results
 

@@ -14,6 +14,7 @@ import msgspec
 from hubfleet.api.monitoring.change_labels import describe_change
 from hubfleet.api.monitoring.views import RoundSummary, RoundTimes, SiteStatistics
 from hubfleet.ledger.bitmap import decode_bitmap, has_bit, list_bits, make_bitmap
+from hubfleet.ledger.change import CommittedChange
 from hubfleet.ledger.record import EncodedRecord, Rejection
 from hubfleet.ledger.roster import Roster
 from hubfleet.ledger.round_report import RoundReport, SiteReport
@@ -115,6 +116,36 @@ def compute_outages(
     return outages
 
 
+class Move(NamedTuple):
+    last_round: int
+    """The last one in which the peer belonged to former_site."""
+    peer_id: int
+    former_site: str
+
+
+def list_moves(first_roster: Roster, admin_changes: Iterable[CommittedChange]) -> list[Move]:
+    sites, moves = {member.id: member.site for member in first_roster.members}, []
+    for entry in admin_changes:
+        for member in entry.signed.decode().members:
+            if (former_site := sites.get(member.id, member.site)) != member.site:
+                moves.append(Move(entry.round, member.id, former_site))
+            sites[member.id] = member.site
+    return moves
+
+
+def _compute_site_peers(
+    roster: Roster, site: str, entries: Sequence[RoundEntry], moves: Sequence[Move]
+) -> list[int]:
+    """Return, for each of the ascending entries, the bitmap of today's members that then belonged to site."""
+    peers, remaining_moves, results = make_bitmap(roster.by_site[site]), list(moves), []
+    for entry in reversed(entries):
+        while remaining_moves and remaining_moves[-1].last_round >= entry.summary.round:
+            _, peer_id, former_site = remaining_moves.pop()
+            peers = (peers & ~(1 << peer_id) | (former_site == site) << peer_id) & roster.bitmap
+        results.append(peers)
+    return results[::-1]
+
+
 def compute_site_statistics(
     roster: Roster,
     entries: Sequence[RoundEntry],
@@ -122,6 +153,7 @@ def compute_site_statistics(
     sites: Iterable[str],
     span_owners: Mapping[int, int],
     replaced_owners: Iterable[int] = (),
+    moves: Sequence[Move] = (),
 ) -> list[SiteStatistics]:
     """entries is ascending. The WAN bytes count from the totals of earlier.
 
@@ -157,17 +189,17 @@ def compute_site_statistics(
             electorates.append(roster.get_electorate(round_number) & ~exempt_peers)
     replaced_counts = Counter(replaced_owners)
     for site, seconds in arrivals.items():
-        peers = make_bitmap(roster.by_site[site])
-        member_count = sum((peers & electorate).bit_count() for electorate in electorates)
-        included_count = sum((peers & entry.included_peers).bit_count() for entry in active)
-        late_count = sum((peers & entry.late_peers).bit_count() for entry in active)
-        rejected_count = sum((peers & entry.rejected_peers).bit_count() for entry in active)
+        rows = list(zip(_compute_site_peers(roster, site, active, moves), active, electorates, strict=True))
+        member_count = sum((peers & electorate).bit_count() for peers, _, electorate in rows)
+        included_count = sum((peers & entry.included_peers).bit_count() for peers, entry, _ in rows)
+        late_count = sum((peers & entry.late_peers).bit_count() for peers, entry, _ in rows)
+        rejected_count = sum((peers & entry.rejected_peers).bit_count() for peers, entry, _ in rows)
         replaced_count = sum(replaced_counts[peer_id] for peer_id in roster.by_site[site])
         first, last = earlier.sites.get(site, SiteReport()), latest.get(site, SiteReport())
         results.append(
             SiteStatistics(
                 site,
-                peers.bit_count(),
+                len(roster.by_site[site]),
                 len(entries),
                 included_count / member_count if member_count else None,
                 late_count / member_count if member_count else None,
