@@ -1,23 +1,24 @@
 # Review of the checks that changed for release 0.6.0
 
-Every modified or deleted line of `tests/`, `simulator/`, `promise_check/`, `testbed/`, `spec/` and `docs/guarantees.md` since 20e780d7 was read by a developer who wrote none of them.
+Every modified or deleted line of `tests/`, `simulator/`, `promise_check/`, `testbed/`, `spec/` and `docs/guarantees.md` from 20e780d7 to 97751117 was read by a developer who wrote none of them.
 Changes that only follow a new name, signature or wording are not listed. No change hides a wrong model, a fork, or a lost round or update. The [previous review](review-of-changed-checks.md) has the earlier ones.
 
 ## Looser than necessary, and tightened
 
 | check | what it allowed | now |
 | --- | --- | --- |
-| The [sweep's](sweep-of-deadlines.md) timeout of a command | 600 s for every command, chosen after three seeds had exceeded 90 s. The reason given, a hand-over of whole models, fits only a removal | 600 s for a removal, and 150 s otherwise: 90 s and the documented wait of 60 s for a catch-up. Seeds 0 to 39 and the fixed ones pass |
+| The [sweep's](sweep-of-deadlines.md) timeout of a command | 600 s for every command, chosen after three seeds had exceeded 90 s. The reason given, a hand-over of whole models, fits only a removal | 600 s for a removal, and 150 s otherwise: 90 s and the documented wait of 60 s for a catch-up. The fixed seeds pass, and [1 of 179 others](sweep-of-deadlines.md#open) exceeds it |
 | The sweep's two expected failures | Any violation, also of P1 to P3 | Only that of the known issue's checker |
 | `test_round_names_the_site_of_a_box_that_loses_power…` | The sum of two phases, in both cases | The sum only for a loss at the instant of the commit, where the box has not promised yet. The original assertions hold after 2 s, and in a new case after 0.5 s |
 | `test_black_hole_is_detected_in_about_10_seconds` at 0.5 s | A strict expected failure became a lenient one, so a return to 16 s would have passed | A further case requires 14 s. The one with 12 s passes on its seed, and keeps its mark, since other seeds miss it |
-| The monitoring checker | "No coordinator answers" ended the checks of liveness, also with a stable quorum on fast links | Only without a quorum, or beside a slow link. Seeds 0 to 7 pass, and the planted bugs are found |
+| The monitoring checker | "No coordinator answers" ended the checks of liveness, also with a stable quorum on fast links | Only without a quorum, or beside a slow link. 28 seeds pass, and the planted bugs are found |
 
-## A case that passed at 20e780d7 and is expected to fail
+## Cases that passed, and were then expected to fail
 
 | case | verdict |
 | --- | --- |
-| `catch-up/lagging-peer-finishes-downloads`, seed 9 | **A regression** on a seed that the suite did not run before. [Open](coordinator-behind-since-its-election.md) |
+| `catch-up/lagging-peer-finishes-downloads`, seed 9 | **A regression** from 20e780d7, on a seed that the suite did not run before. It has been [fixed](coordinator-behind-since-its-election.md), and is required |
+| Seeds 65 and 69 of the sweep | **Regressions** from 994a8a05 that break P4, found when this review ran the first seeds again. They were in no test. [Open](sweep-of-deadlines.md#open) |
 
 The other new expected failures have new set-ups: two seeds of the sweep, a slow hub in the monitoring, and a Flower config from the environment. They were not run at 20e780d7.
 
@@ -33,6 +34,7 @@ The other new expected failures have new set-ups: two seeds of the sweep, a slow
 | `test_warnings_name_the_limits_of_the_promises`: no warning at a period of 420 s | The warning was false. A new test has both sides of the true bound |
 | `test_ledger_that_a_command_downloads…` measures the head | Commands download that, and the limit is the same. `members add` and `recover` still fetch the log |
 | Flower: two tests of the deleted probe are gone, and fixed node counts and file operations in `configure_train` are refused | Their code is gone, and the refusals are documented. Each former expected failure remains as a required refusal or match |
+| `test_invalid_commands_change_nothing` no longer refuses `--round` with `--statistics` | That is now allowed, and has a test. The case requires the refusal of a pattern without a match instead |
 | `test_model_slots.py` passes a retry key | Each client's attempts share one, as in the routes. The limits are the same |
 | `test_restarted_minority_lists_the_sites…` and `test_probes_and_check_follow…` read `last_heard` | The same times and tolerance, and the first also requires that no outage is claimed |
 

@@ -26,10 +26,11 @@ Seeds are offsets from 2000000000. Each run was ended after a fixed time, which 
 | 994a8a05, with measured thin links | 300 | 55 | 0 | 0 | 1 |
 | e0eb8942, and minutes later | 1000, 2000, 3000 | 194 | 1 | 0 | 0 |
 | With smaller requests to a slow majority | 4000 | 127 | 1 | 0 | 0 |
+| d82b2987 for 40 seeds, then be798661 | 0 | 179 | 2 | 0 | 1, at 150 s |
 
 Six of the first seven misses, and the three later ones, are traced in: [an outage during a download](every-peer-imported-after-an-outage.md), [a slow majority's uplink](importers-divided-a-slow-uplink.md),
 [changes during a download](changes-wait-for-a-catch-up.md), [duplicate imports](duplicate-imports-on-a-slow-link.md), [a removed box](removed-box-filled-a-thin-link.md), [a long round trip](slow-source-at-a-long-round-trip.md), and below. The seventh, 184, passed with those fixes.
-The margin is thin: seeds 145, 1021 and 1090 pass with lags of 55 to 59 s. No sweep has run after the fix for the long round trip, and no real processes have run these fleets.
+The margin is thin: seeds 145, 1021 and 1090 pass with lags of 55 to 59 s. No real processes have run these fleets.
 
 ## Open
 
@@ -38,3 +39,8 @@ and its export shares the uplink with uploads and forwarded requests, so it take
 
 **Seed 312 breaks neither promise.** At a round trip of 600 ms, a site with a busy uplink fetches archive copies at 2 of its 100 Mbit/s, so the hand-over of a removal takes over 600 s.
 Not counting the round trip as a queue in the repair's backoff changed nothing. The requests have the least size, so the pacer's window probably never grows.
+
+**Seeds 65 and 69 break P4, and passed at 994a8a05.** A [review](review-of-the-checks-of-0-6.md) found them; neither is traced, and no fix was tried. In both, the site needs 20 s per model, just under the 21 s from which a change waits, and a pin for it commits during its download.
+Seed 69 has 13 peers on 1 and 10 Mbit/s in `compact`. Its lag is 16 s at 6ca4b830 and over 60 s at a1720a09, so the [measured thin links](unstated-thin-links.md) are the likely cause. Seed 65 has 4 peers on 128 and 512 kbit/s at 600 ms, and had lagged by 50 s.
+
+**Seed 154 breaks neither promise.** A change through a majority on 128 kbit/s, whose uplinks need 80 s per model each, waits for over 150 s for a round to reach it. It is not traced, and may be the links' bound.

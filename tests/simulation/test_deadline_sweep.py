@@ -37,6 +37,12 @@ def test_fast_sites_follow_a_majority_on_the_thinnest_link_after_a_removal():
     check_known_issue(FIRST_SEED + 1083, "P4")
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a known issue in README.md")
+@pytest.mark.parametrize("seed", [FIRST_SEED + 65, FIRST_SEED + 69])
+def test_site_that_needs_20_seconds_per_model_follows_a_series_of_changes(seed):
+    check_known_issue(seed, "P4")
+
+
 def test_fleets_reach_the_thresholds_of_the_warnings_in_both_precisions():
     configs = [draw_config(random.Random(seed)) for seed in range(300)]
 
