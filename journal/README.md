@@ -193,6 +193,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [The control traffic of a thin site uses one link](thin-sites.md)
 - [The dials of a large site congest its slow link (fixed for 13 peers at 128 kbit/s)](dial-storm-of-a-large-site.md)
 - [The importers of a fast site divided the uplink of a slow majority](importers-divided-a-slow-uplink.md)
+- [The lease of a thin site followed a moved box, and crashed every peer](thin-lease-followed-a-moved-box.md)
 - [The uplink's rate is measured by a meter](uplink-meter.md)
 - [Transport: mutual TLS on a non-blocking socket](transport.md)
 - [Uploads that never finished](very-slow-uploads.md)

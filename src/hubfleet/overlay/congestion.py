@@ -72,9 +72,9 @@ class CongestionMonitor:
         self._meters: dict[Channel, QueueMeter] = {}
         self._reported_links: set[Channel] = set()
         """Those whose other end has found a standing queue."""
-        self._expiry_times: dict[int, float] = {}
-        """For one peer of each site in context.congested_sites."""
-        self._unsent_peer_ids: set[int] = set()
+        self._expiry_times: dict[str, float] = {}
+        """For each site in context.congested_sites."""
+        self._unsent_sites: set[str] = set()
         self._gossip_timer = Debouncer(self._send_new_leases)
         context.messenger.subscribe(LinkCongestion, self._on_link_congestion)
         context.messenger.subscribe(CongestedSites, self._on_congested_sites)
@@ -152,26 +152,30 @@ class CongestionMonitor:
         site = context.get_site(peer_id)
         if site is not None and site not in context.congested_sites and seconds > 0:
             context.congested_sites.add(site)
-            self._expiry_times[peer_id] = get_time() + seconds
-            self._unsent_peer_ids.add(peer_id)
+            self._expiry_times[site] = get_time() + seconds
+            self._unsent_sites.add(site)
             self._gossip_timer.schedule(GOSSIP_DELAY_SECONDS)
             if site == context.member.site:
                 context.transfer_engine.wan_downlink.limit_window(context.downlink_bytes_per_second)
-            context.tasks.spawn(self._expire_lease(peer_id, site, seconds))
+            context.tasks.spawn(self._expire_lease(site, seconds))
 
-    async def _expire_lease(self, peer_id: int, site: str, seconds: float) -> None:
+    async def _expire_lease(self, site: str, seconds: float) -> None:
         await asyncio.sleep(seconds)
         self._context.congested_sites.remove(site)
-        self._unsent_peer_ids.discard(peer_id)
-        del self._expiry_times[peer_id]
+        self._unsent_sites.discard(site)
+        del self._expiry_times[site]
 
-    def _build_message(self, peer_ids: set[int]) -> CongestedSites:
-        sent_time = get_time() + GOSSIP_DELAY_SECONDS
+    def _build_message(self, sites: set[str]) -> CongestedSites:
+        """A current member stands for each site, since the box that reported it may have moved."""
+        sent_time, by_site = get_time() + GOSSIP_DELAY_SECONDS, self._context.roster.by_site
         return CongestedSites(
-            {item: max(0.0, self._expiry_times[item] - sent_time) for item in sorted(peer_ids)}
+            {
+                by_site[site][0]: max(0.0, self._expiry_times[site] - sent_time)
+                for site in sorted(sites.intersection(by_site))
+            }
         )
 
     def _send_new_leases(self) -> None:
-        message, self._unsent_peer_ids = self._build_message(self._unsent_peer_ids), set()
+        message, self._unsent_sites = self._build_message(self._unsent_sites), set()
         for channel in self._meters:
             channel.send(message)
