@@ -105,11 +105,12 @@ class MonitoringRun:
 
     def _run_with_changes(self, seconds: float) -> None:
         simulation, rng, count = self._simulation, self._rng, self._rng.choice((0, 0, 1, 3))
-        if "repeat_changes" in self._fault_names:  # Every round then has a change.
-            count = math.ceil(seconds / self._context.heartbeat)
+        kinds: tuple[str, ...] = ("pin", "config", "rollback")
+        if "repeat_changes" in self._fault_names:  # Every round that waits for a trainer then has a change.
+            count, kinds = math.ceil(1.5 * seconds / simulation.settings.collect_timeout), ("config",)
         for _ in range(count):
             simulation.run_for(seconds / (count + 1))
-            latest_round, kind = simulation.history.latest_round, rng.choice(("pin", "config", "rollback"))
+            latest_round, kind = simulation.history.latest_round, rng.choice(kinds)
             if kind == "pin":
                 self._submit_change(pins={ALL_SITES: latest_round})
             elif kind == "config":
