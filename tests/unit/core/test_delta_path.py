@@ -12,7 +12,7 @@ def test_path_outlasts_the_cached_commits(monkeypatch):
     monkeypatch.setattr(delta_path, "is_valid_delta", lambda calculator, delta: True)
     commits, store, server = {}, Mock(), Mock(held_round=0)
     store.find_cached_commit, store.has_model = commits.get, lambda round_number, sha256: round_number == 0
-    paths = delta_path.DeltaPaths(Mock(), store, server, Mock(), Mock())
+    paths = delta_path.DeltaPaths(Mock(roster=Mock(last_replacement_round=0)), store, server, Mock(), Mock())
     monkeypatch.setattr(paths, "_request_steps", request_steps := Mock())
     monkeypatch.setattr(
         paths, "measure_cost", lambda target: delta_path.Cost(*[1 if target.parent else 99] * 2)
