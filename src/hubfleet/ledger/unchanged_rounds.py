@@ -11,6 +11,7 @@ from typing import Self
 import msgspec
 
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap
+from hubfleet.ledger.roster import Roster
 from hubfleet.runtime.buffers import compute_message_digest
 
 
@@ -45,12 +46,18 @@ class UnchangedRounds(msgspec.Struct, frozen=True, array_like=True, dict=True):
         start_round = round_number + 1
         return (decode_bitmap(self.bitmap[start_round >> 3 :]) >> (start_round & 7)).bit_count()
 
-    def count_until(self, round_number: int) -> int:
-        return self.count_after(0) - self.count_after(round_number)
+    def count_admin_rounds(self, roster: Roster, last_round: int) -> int:
+        """Return how many rounds up to last_round are in a pause, or have a change and no update.
 
-    def find_successor(self, round_number: int, digest: bytes) -> Self | None:
-        """Return the set with the digest that the later round_number states, if it adds at most that round."""
-        return next((item for item in (self, self.add(round_number, ())) if item.digest == digest), None)
+        roster must have each change up to last_round, and this set each round up to the last of those changes.
+        """
+        bounds = [min(number, last_round) for number in (*roster.pause_rounds, last_round)]
+        paused_count = sum(end - start for start, end in zip(bounds[::2], bounds[1::2], strict=False))
+        change_rounds = (item.first_round - 1 for item in roster.versions[1:])
+        empty_rounds = {*filter(self.__contains__, change_rounds), *roster.replacement_rounds}
+        return paused_count + sum(
+            number <= last_round and roster.get_sharing_round(number) == number for number in empty_rounds
+        )
 
     def find_first_kept_round(self, keep_rounds: int, latest_round: int) -> int:
         """Return the oldest of the last keep_rounds rounds that are not listed. Round 0 has no trained model."""

@@ -446,16 +446,10 @@ class Peer:
             raise UnavailableError(f"this peer has not fetched the roster of round {base_round} yet")
         return ledger.find_config(base_round, self._context.member.site)
 
-    def count_unchanged_rounds(self, base_round: int) -> int | None:
-        """Return how many rounds up to base_round are unchanged, or None if the ledger lacks their records."""
-        ledger, held = self._context.ledger, self.components.disseminator.held
-        if base_round <= ledger.round:
-            return ledger.unchanged_rounds.count_until(base_round)
-        if not held or held.record.body.round < base_round:
-            return None
-        body = held.record.body
-        rounds = ledger.unchanged_rounds.find_successor(body.round, body.unchanged_digest)
-        return rounds.count_until(base_round) if rounds else None
+    def count_admin_rounds(self, base_round: int) -> int:
+        """Return FitContext.admin_round_count. It is exact for each base_round that get_config accepts."""
+        ledger = self._context.ledger
+        return ledger.unchanged_rounds.count_admin_rounds(ledger.roster, base_round)
 
     def find_record_hash(self, round_number: int) -> bytes | None:
         return self._context.ledger.find_record_hash(round_number)

@@ -9,7 +9,7 @@ from typing import Any, Protocol
 from hubfleet.aggregation.manifest import MAX_METRIC_COUNT
 from hubfleet.errors import ConfigurationError
 from hubfleet.model.header import Array
-from hubfleet.training.fitting import RoundFailedError, convert_count, suppress_evaluation_error
+from hubfleet.training.fitting import convert_count, suppress_evaluation_error
 from hubfleet.training.metric_names import TRAINING_PREFIX, assign_unique_names, convert_name
 from hubfleet.training.trainer import FitContext, FitResult, Weights
 
@@ -120,10 +120,8 @@ class FlowerTrainer:
 
 
 def count_trained_rounds(context: FitContext) -> int:
-    """Return the Flower round that has ended with the base round. Flower has no rounds without training."""
-    if context.unchanged_round_count is None:
-        raise RoundFailedError(f"this peer has not fetched the records before round {context.base_round} yet")
-    return context.base_round - context.unchanged_round_count
+    """Return the Flower round that has ended with the base round. As in Flower, one without replies counts."""
+    return context.base_round - context.admin_round_count
 
 
 def _select_metrics(metrics: Mapping[str, Any], evaluation_names: Collection[str]) -> list[str]:

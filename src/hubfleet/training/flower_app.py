@@ -96,7 +96,7 @@ class FlowerAppTrainer:
     def _prepare_round(self, context: FitContext) -> None:
         run_config, client = self._default_config | dict(context.config), self._client
         client.set_context(context, run_config)
-        first_round = context.base_round - (context.unchanged_round_count or 0)
+        first_round = count_trained_rounds(context)
         is_new_config = repr(self._run_config) != repr(run_config)  # 1 equals 1.0 and True.
         if is_new_config or not {first_round, first_round + 1} <= client.schedule.rounds.keys():
             request = ServerRequest(self._server_spec, run_config, first_round)

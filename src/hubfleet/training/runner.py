@@ -65,7 +65,7 @@ class TrainingRunner:
             )
 
     def _create_context(self, base_round: int) -> FitContext:
-        config, count = self._peer.get_config(base_round), self._peer.count_unchanged_rounds(base_round)
+        config, count = self._peer.get_config(base_round), self._peer.count_admin_rounds(base_round)
         return FitContext(base_round, self._name, self._site, config, *self._peer.get_partition(), count)
 
     def _find_start_context(self) -> FitContext | None:

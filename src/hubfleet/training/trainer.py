@@ -21,8 +21,8 @@ class FitContext:
     peer_id: int = 0
     peer_id_count: int = 1
     """The number of ids that the fleet has issued, to partition a shared data set by peer_id."""
-    unchanged_round_count: int | None = 0
-    """Of the rounds up to base_round that had no update and kept the model. None until the peer has their records."""
+    admin_round_count: int = 0
+    """Of the rounds up to base_round that were in a pause, or had a change such as a pin and no update."""
 
 
 @dataclass(frozen=True)

@@ -6,7 +6,6 @@ import numpy as np
 import pytest
 
 from hubfleet.aggregation.manifest import MAX_METRIC_COUNT
-from hubfleet.errors import InvalidUpdateError
 from hubfleet.training.flower import FlowerTrainer
 from hubfleet.training.trainer import FitContext
 from hubfleet.updates.updates import _check_numbers
@@ -37,16 +36,14 @@ def test_metrics_never_cost_the_update(client, expected_names, expected_count):
     assert len(result.metrics) == expected_count
 
 
-def test_unchanged_rounds_do_not_advance_the_schedule(write_app):
+def test_admin_rounds_do_not_advance_the_schedule(write_app):
     write_app(create_legacy_source())
     weights = (trainer := load_node()).get_initial_weights()
     for base_round, count in ((7, 7), (8, 7), (1000, 996)):
-        trainer.fit(dict(weights), FitContext(base_round, "peer", "site", unchanged_round_count=count))
+        trainer.fit(dict(weights), FitContext(base_round, "peer", "site", admin_round_count=count))
     assert [(item[1], item[2]) for item in sys.modules["numpy_project"].received] == [
         *(("train", "1"), ("evaluate", "1"), ("train", "2"), ("evaluate", "4"), ("train", "5"))
     ]
-    with pytest.raises(InvalidUpdateError, match="records before round 1001"):
-        trainer.fit(dict(weights), FitContext(1001, "peer", "site", unchanged_round_count=None))
 
 
 def test_client_with_partial_replies_receives_a_replaced_backbone(write_app):

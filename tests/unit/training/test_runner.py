@@ -66,7 +66,7 @@ class FakePeer:
     def get_config(self, base_round):
         return {}
 
-    def count_unchanged_rounds(self, base_round):
+    def count_admin_rounds(self, base_round):
         return 0
 
     def get_partition(self):
