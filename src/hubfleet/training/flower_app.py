@@ -34,6 +34,7 @@ from hubfleet.model.layout import Layout
 from hubfleet.training.fitting import RoundFailedError, describe_error
 from hubfleet.training.flower import FlowerTrainer, count_trained_rounds, list_default_names
 from hubfleet.training.flower_schedule import (
+    METRICS_KEY,
     MessageTemplate,
     Schedule,
     ServerRequest,
@@ -233,6 +234,10 @@ class _MessageClient(_AppClient):
         if len(reply.array_records) != 1:
             raise RoundFailedError(
                 f"the reply to train has {len(reply.array_records)} ArrayRecords, expected 1"
+            )
+        if METRICS_KEY in reply.array_records:
+            raise RoundFailedError(
+                f"the reply to train has its arrays under {METRICS_KEY!r}; use another key"
             )
         (arrays,) = reply.array_records.values()
         if names := set(arrays) - set(weights):

@@ -15,15 +15,17 @@ import inspect
 import json
 import pickle
 import sys
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from types import CodeType, FrameType, FunctionType, MethodType, ModuleType
 from typing import Any
 
 import numpy as np
+from flwr.app import ConfigRecord
 from flwr.common import parameters_to_ndarrays
 
 from hubfleet.errors import ConfigurationError
 from hubfleet.training.flower_config import SCALAR_TYPES
+from hubfleet.training.flower_schedule import METRICS_KEY
 from hubfleet.training.flower_source import (
     MISSING,
     UNKNOWN,
@@ -40,21 +42,35 @@ Label = str | None
 MODEL, REPLIES, GRID = "the model", "the replies", "the grid"
 _AGGREGATE = "the result of the aggregation"
 """A pair of the model and the metrics."""
+_METRICS = "the metrics of a reply"
+"""Its values are numbers, or lists that do not reach the model."""
+_OUTER_LABELS: dict[Label, Label] = {_AGGREGATE: MODEL, _METRICS: REPLIES}
+"""These hold only for the value itself, and not for a container of it."""
 _ANY_VARIABLE = "any variable of the app"
+_REMEDY = (
+    "if it only reads that, give it a copy, such as float(...), str(...), to_numpy_ndarrays() or "
+    "copy.deepcopy(...), or read the replies after super(); otherwise move the rule into the client"
+)
 
 
 class SkippedEvaluation:
     """Replaces evaluate_fn, since a box lacks the server's data."""
 
+    def __init__(self, function: Any = None, refuse_call: Callable[[], None] | None = None) -> None:
+        """With refuse_call it is true like function, so the app takes the same branches as under Flower."""
+        self.function: Any = function.function if isinstance(function, SkippedEvaluation) else function
+        self._refuse_call = refuse_call
+
     def __bool__(self) -> bool:
-        return False
+        return self._refuse_call is not None
 
     def __call__(self, *args: Any, **kwargs: Any) -> None:
-        pass
+        if self._refuse_call:
+            self._refuse_call()
 
 
 _COPYING_FUNCTIONS = (
-    *(all, any, bool, float, format, hasattr, int, isinstance, len, repr, str, type),
+    *(all, any, bool, float, format, hasattr, int, isinstance, len, repr, round, str, type),
     *(copy.deepcopy, json.dumps, pickle.dump, pickle.dumps, pickle.loads, parameters_to_ndarrays),
     *(np.mean, np.save, np.savez, np.std),
 )
@@ -65,6 +81,7 @@ _COPYING_METHODS = (
 _ALIASING_METHODS = ("copy", "get", "items", "values")
 _HARMLESS_ATTRIBUTES = ("cid", "dtype", "error", "metadata", "metrics", "num_examples", "shape")
 """Of a reply or an array. Each is immutable, or does not reach the model."""
+_MAPPING_TYPES = (dict, ConfigRecord)
 _REFLECTION_VALUES = (eval, exec, globals, locals, __import__, importlib.import_module, sys.modules)
 _REFLECTION_ATTRIBUTES = ("__closure__", "__globals__")
 
@@ -73,11 +90,17 @@ class EffectChecker:
     """Each method raises ConfigurationError unless the code leaves the protected objects and names unchanged."""
 
     def __init__(
-        self, objects: Mapping[int, str], names: Collection[str] = (), name_labels: Mapping[str, str] = {}
+        self,
+        objects: Mapping[int, str],
+        names: Collection[str] = (),
+        name_labels: Mapping[str, str] = {},
+        is_entry_replaced: Callable[[Any, str], bool] = lambda container, key: False,
     ) -> None:
         """objects has labels by id. No attribute or outer variable in names may be assigned."""
         self.names, self.name_labels = names, dict(name_labels)
         """Of the attributes and outer variables that may be assigned a labelled value."""
+        self.is_entry_replaced = is_entry_replaced
+        """Whether the config code may store a mutable object in that entry."""
         self._objects = objects
         self._results: dict[tuple[object, ...], Label] = {}
         self._value_labels: dict[int, tuple[Any, Label]] = {}
@@ -154,6 +177,8 @@ class EffectChecker:
                 ]
             elif isinstance(value, FunctionType):
                 label = self.check_call(value, (), {}) if find_app_function(value) else None
+            elif isinstance(value, SkippedEvaluation):
+                pending.append(value.function)
             elif isinstance(value, np.ndarray):
                 pending.append(value.base)
             elif not isinstance(value, CodeType | FrameType):
@@ -187,9 +212,9 @@ class _FunctionChecker:
         for node in iterate_nodes(nodes):
             if isinstance(node, ast.Import | ast.ImportFrom):
                 self._import_names(node)
-        label_count = -1
-        while label_count < (label_count := len(self._labels)):
-            label = self._visit_all(nodes)
+        previous_labels = None
+        while previous_labels != self._labels:
+            previous_labels, label = dict(self._labels), self._visit_all(nodes)
         return label if isinstance(self._source.node, ast.Lambda) else self._result
 
     def _import_names(self, node: ast.Import | ast.ImportFrom) -> None:
@@ -200,13 +225,13 @@ class _FunctionChecker:
     def _visit_all(self, nodes: Iterable[ast.AST | None]) -> Label:
         labels = [self._visit(node) for node in nodes if node]
         label = next(filter(None, labels), None)
-        return MODEL if label == _AGGREGATE else label
+        return _OUTER_LABELS.get(label, label)
 
     def _refuse_label(self, node: ast.AST, label: Label, verb: str = "may change") -> None:
         if label == GRID:
             self._source.refuse(node, "uses the grid, and a fleet sends only the rounds of one call of start")
         if label:
-            self._source.refuse(node, f"{verb} {label}, and no box runs that code")
+            self._source.refuse(node, f"{verb} {label}, and no box runs that code; {_REMEDY}")
 
     def _visit(self, node: ast.AST) -> Label:
         """Return the label of an expression."""
@@ -217,11 +242,7 @@ class _FunctionChecker:
                 return self._visit_reference(node)
             case ast.Subscript(value=base, slice=index):
                 self._visit(index)
-                container, key = self._source.resolve_value(base), getattr(index, "value", UNKNOWN)
-                if isinstance(container, Mapping) and isinstance(key, str) and key in container:
-                    return self._find_chain_label(base) or self._checker.find_value_label(container[key])
-                label = self._visit(base)
-                return (None if key == 1 else MODEL) if label == _AGGREGATE else label
+                return self._visit_entry(base, index)
             case ast.Call():
                 return self._visit_call(node)
             case ast.Assign(targets=targets, value=value):
@@ -237,7 +258,12 @@ class _FunctionChecker:
                 for target in targets:
                     self._bind_target(target, None)
             case ast.For(target=target, iter=items) | ast.comprehension(target=target, iter=items):
-                self._bind_target(target, self._visit_all([items]))
+                label = self._visit_all([items])
+                if isinstance(target, ast.Tuple) and self._has_harmless_keys(items, target):
+                    self._bind_target(target.elts[0], None)
+                    self._bind_target(target.elts[1], label)
+                else:
+                    self._bind_target(target, label)
                 self._visit_all(item for item in ast.iter_child_nodes(node) if item not in (target, items))
             case ast.withitem(context_expr=value, optional_vars=target):
                 self._refuse_label(value, self._visit(value))
@@ -259,6 +285,34 @@ class _FunctionChecker:
             case _:
                 return self._visit_all(ast.iter_child_nodes(node))
         return None
+
+    def _visit_entry(self, base: ast.AST, index: ast.AST) -> Label:
+        container, checker = self._source.resolve_value(base), self._checker
+        key = index.value if isinstance(index, ast.Constant) else UNKNOWN
+        if (
+            isinstance(container, Mapping)
+            and isinstance(key, str)
+            and (key in container or type(container) in _MAPPING_TYPES)
+            and not checker.is_entry_replaced(container, key)
+        ):
+            return self._find_chain_label(base) or checker.find_value_label(container.get(key))
+        label = self._visit(base)
+        if label == _AGGREGATE:
+            return None if key == 1 else MODEL
+        attribute = getattr(base, "attr", None)
+        if label == REPLIES and (
+            attribute == "metric_records" or (attribute, key) == ("content", METRICS_KEY)
+        ):
+            return _METRICS
+        return None if label == _METRICS else label
+
+    def _has_harmless_keys(self, items: ast.AST, target: ast.Tuple) -> bool:
+        """Recognize `for key, value in enumerate(...)`, and the same with `.items()` of a library's mapping."""
+        if not isinstance(items, ast.Call) or len(target.elts) != 2:
+            return False
+        function = self._source.resolve_value(items.func)
+        is_mapping = getattr(items.func, "attr", None) == "items" and not find_app_function(function)
+        return function is enumerate or is_mapping
 
     def _visit_reference(self, node: ast.Name | ast.Attribute) -> Label:
         source, checker = self._source, self._checker
@@ -304,6 +358,8 @@ class _FunctionChecker:
         keyword_labels = {item.arg: self._visit_all([item.value]) for item in node.keywords}
         argument_label = next(filter(None, (*labels, *keyword_labels.values())), None)
         function, name = self._source.resolve_value(node.func), getattr(node.func, "attr", None)
+        if isinstance(function, SkippedEvaluation):
+            function = function.function
         if _is_aggregation(node):
             return _AGGREGATE
         if find_inherited_name(node) in ("aggregate_evaluate", "evaluate", "summary"):
@@ -312,7 +368,7 @@ class _FunctionChecker:
             if any(isinstance(item, ast.Starred) for item in node.args):
                 keyword_labels[None] = argument_label
             return self._checker.check_call(function, labels, keyword_labels)
-        if is_log_function(function) or isinstance(function, SkippedEvaluation):
+        if is_log_function(function):
             return None
         if (
             function is getattr
@@ -324,6 +380,18 @@ class _FunctionChecker:
             return argument_label
         if any(function is item for item in _COPYING_FUNCTIONS):
             return None
+        if (
+            function is dict
+            and len(labels) == 1
+            and not keyword_labels
+            and self._visit(node.args[0]) == _METRICS
+        ):
+            return None
+        if isinstance(node.func, ast.Attribute) and name in _ALIASING_METHODS and not argument_label:
+            if self._visit(node.func.value) == _METRICS:
+                return None
+            if name == "get" and node.args:
+                return self._visit_entry(node.func.value, node.args[0])
         if any(function is item for item in _ALIASING_FUNCTIONS) and "key" not in keyword_labels:
             return argument_label
         label = self._visit_all([node.func])
@@ -340,7 +408,7 @@ class _FunctionChecker:
                 self._bind_target(second, None)
             case ast.Tuple(elts=items) | ast.List(elts=items):
                 for item in items:
-                    self._bind_target(item, MODEL if label == _AGGREGATE else label)
+                    self._bind_target(item, _OUTER_LABELS.get(label, label))
             case ast.Starred(value=value):
                 self._bind_target(value, label)
             case ast.Name(id=name) if name not in source.outer_names:
@@ -351,12 +419,14 @@ class _FunctionChecker:
                 is_new_object = source.code.co_name == "__init__" and getattr(base, "id", None) == "self"
                 if (name in checker.names and not is_new_object) or name.endswith("__"):
                     source.refuse(
-                        target, "is read by Flower or by the config, and no box runs this assignment"
+                        target,
+                        "is read by Flower or by the config, and no box runs this assignment; "
+                        "assign another variable, or move the rule into the client",
                     )
                 if base and not _is_plain_attribute(source.resolve_value(base), name):
                     self._refuse_label(target, self._visit(base))
                 if label:
-                    checker.name_labels.setdefault(name, MODEL if label == _AGGREGATE else label)
+                    checker.name_labels.setdefault(name, _OUTER_LABELS.get(label) or label)
             case ast.Subscript(value=base, slice=index):
                 self._visit(index)
                 self._refuse_label(target, self._visit(base))

@@ -57,6 +57,8 @@ def _is_returning(statements: Sequence[ast.stmt]) -> bool:
     match statements:
         case [*_, ast.If(body=body, orelse=alternative)]:
             return _is_returning(body) and _is_returning(alternative)
+        case [*_, ast.With(body=body)]:
+            return _is_returning(body)
     return bool(statements) and isinstance(statements[-1], ast.Return | ast.Raise)
 
 
@@ -139,7 +141,7 @@ class Override:
         return index is None and _unwrap_list(node) in self._calls
 
     def _is_empty_round(self, node: ast.Return) -> bool:
-        """Recognize `if not replies: return None, ...`, which Flower does too."""
+        """Recognize `if not replies: return None, ...` and the test of accept_failures, which Flower does too."""
         match get_parent(node), node.value:
             case ast.If(test=test, body=body), ast.Tuple(elts=[ast.Constant(value=None), _]) if node in body:
                 match test:
@@ -149,15 +151,19 @@ class Override:
                     ):
                         replies_name = self._own_names.get(self._base_names[1])
                         return getattr(value, "id", "") == replies_name or self._is_result(value, 0)
+                owner, failures = self._source.positional_names[0], self._own_names.get("failures")
+                return ast.unparse(test) == f"not {owner}.accept_failures and {failures}"
         return False
 
     def check_results(self) -> None:
         for node in self._nodes:
             if isinstance(node, ast.Return) and _find_function(node) is self._source.node:
-                is_empty_list = isinstance(node.value, ast.List) and not node.value.elts
-                is_skipped = is_empty_list and self._name == "configure_evaluate"
-                if not (is_skipped or self._is_result(node.value) or self._is_empty_round(node)):
-                    self._refuse(node, "returns something else")
+                value = node.value
+                for item in (value.body, value.orelse) if isinstance(value, ast.IfExp) else (value,):
+                    is_empty_list = isinstance(item, ast.List) and not item.elts
+                    is_skipped = is_empty_list and self._name == "configure_evaluate"
+                    if not (is_skipped or self._is_result(item) or self._is_empty_round(node)):
+                        self._refuse(node, "returns something else")
 
     def check_messages(self) -> list[ast.AST]:
         """Check that a configure method reads neither the model nor the nodes. Return the nodes that pass them on."""
@@ -168,6 +174,8 @@ class Override:
             elif node in self._calls or (isinstance(node, ast.Name) and self._is_result(node)):
                 parent = get_parent(node)
                 parent = get_parent(parent) if _unwrap_list(parent) is node else parent
+                if isinstance(parent, ast.IfExp) and _unwrap_list(parent.test) is not node:
+                    parent = get_parent(parent)
                 match parent:
                     case ast.Return() if _find_function(parent) is self._source.node:
                         pass
@@ -264,13 +272,18 @@ def check_node_query(source: Source, node: ast.AST, names: Collection[str] = ())
                 return
         case ast.Call(func=ast.Name(id="len" | "list")) | ast.Compare() | ast.UnaryOp():
             return check_node_query(source, parent, names)
+        case ast.BoolOp(values=values) if all(item is node or _is_reading(source, item) for item in values):
+            return check_node_query(source, parent, names)
         case ast.Assign(targets=[ast.Name(id=name)]) | ast.NamedExpr(target=ast.Name(id=name)):
             if name not in source.outer_names:
                 for item in iterate_nodes(source.body) if name not in names else ():
                     if isinstance(item, ast.Name) and item.id == name and isinstance(item.ctx, ast.Load):
                         check_node_query(source, item, [*names, name])
                 return check_node_query(source, parent, names) if isinstance(parent, ast.NamedExpr) else None
-    source.refuse(parent, "depends on the nodes, which a box may only wait for")
+    source.refuse(
+        parent,
+        "depends on the nodes, which a box may only wait for; remove it, or take the value from run_config",
+    )
 
 
 def check_initialization(source: Source) -> None:
@@ -281,6 +294,17 @@ def check_initialization(source: Source) -> None:
             call = get_parent(call) if isinstance(call, ast.keyword | ast.Starred) else call
             if find_inherited_name(call) != source.code.co_name:
                 source.refuse(call, "depends on the clients, and a box has none")
+
+
+def _is_reading(source: Source, node: ast.AST) -> bool:
+    """Return whether the expression node calls only the clock, and assigns nothing."""
+    clocks = time.time, time.monotonic, time.perf_counter
+    return all(
+        any(source.resolve_value(item.func) is clock for clock in clocks)
+        if isinstance(item, ast.Call)
+        else not isinstance(item, ast.NamedExpr)
+        for item in ast.walk(node)
+    )
 
 
 def _is_in_wait_loop(source: Source, node: ast.If) -> bool:
@@ -300,6 +324,11 @@ def _is_waiting(source: Source, node: ast.stmt) -> bool:
         case ast.If(body=body, orelse=alternative):
             return all(_is_waiting(source, item) for item in (*body, *alternative))
     return isinstance(node, ast.Pass | ast.Break)
+
+
+def has_own_loop(source: Source) -> bool:
+    """Return whether an overridden start configures the rounds itself."""
+    return any(getattr(node, "attr", None) == "configure_train" for node in iterate_nodes(source.body))
 
 
 class OwnLoop:
@@ -347,6 +376,10 @@ class OwnLoop:
 
     def _add_initial_evaluation(self, statements: list[ast.stmt]) -> None:
         """No box runs evaluate_fn, so whatever uses its result before the loop must have no effect either."""
+        for node in iterate_nodes(self._source.body):
+            is_stored = isinstance(node, ast.Attribute | ast.Subscript) and isinstance(node.ctx, ast.Store)
+            if is_stored and getattr(getattr(get_parent(node), "value", None), "id", None) == "evaluate_fn":
+                self._source.refuse(node, "stores evaluate_fn, which no box runs; pass it as an argument")
         names = {"evaluate_fn"}
         for statement in statements:
             if any(isinstance(item, ast.Name) and item.id in names for item in iterate_nodes([statement])):

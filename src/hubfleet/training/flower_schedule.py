@@ -19,6 +19,8 @@ from hubfleet.errors import ConfigurationError
 from hubfleet.model.header import Array
 from hubfleet.training.loader import build_child_command
 
+METRICS_KEY = "metrics"
+"""The check of the ServerApp relies on a reply having no arrays under this key."""
 SCHEDULE_ROUND_COUNT = 256
 """The fewest rounds that one run of the ServerApp prepares. A later run has more to replay, and prepares more."""
 

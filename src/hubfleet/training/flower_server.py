@@ -34,7 +34,13 @@ from hubfleet.errors import ConfigurationError
 from hubfleet.training import flower_strategies
 from hubfleet.training.fitting import describe_error
 from hubfleet.training.flower_effects import GRID, MODEL, EffectChecker, SkippedEvaluation
-from hubfleet.training.flower_flow import WAITING_SETTINGS, OwnLoop, check_node_query, list_later_nodes
+from hubfleet.training.flower_flow import (
+    WAITING_SETTINGS,
+    OwnLoop,
+    check_node_query,
+    has_own_loop,
+    list_later_nodes,
+)
 from hubfleet.training.flower_schedule import (
     SCHEDULE_ROUND_COUNT,
     MessageTemplate,
@@ -110,6 +116,8 @@ class _ServerRun:
         """Of its methods that this process has replaced."""
         self._evaluate_functions: list[Any] = []
         self._is_legacy = self._has_client_parameters = self._has_queried_nodes = False
+        self._is_evaluation_hidden = False
+        """Whether evaluate_fn is false in the running start, which only Flower's loop and OwnLoop allow for."""
         self._app_round_count = 0
 
     def run_app(self) -> NoReturn:
@@ -158,12 +166,29 @@ class _ServerRun:
             self._adopt_strategy(strategy, configure_train=self._configure_first_round)
             call = inspect.signature(method).bind(*args, **kwargs)
             call.apply_defaults()
+            if self._is_evaluation_hidden:
+                raise ConfigurationError(
+                    "its start has a loop of rounds and also calls start; keep one of them"
+                )
             if call.arguments.get("evaluate_fn"):
-                self._evaluate_functions.append(call.arguments["evaluate_fn"])
-                call.arguments["evaluate_fn"] = SkippedEvaluation()
+                target = find_app_function(method)
+                self._is_evaluation_hidden = not target or has_own_loop(Source.from_function(*target))
+                refuse_call = None if self._is_evaluation_hidden else self._refuse_early_evaluation
+                replacement = SkippedEvaluation(call.arguments["evaluate_fn"], refuse_call)
+                self._evaluate_functions.append(replacement.function)
+                call.arguments["evaluate_fn"] = replacement
             self._app_round_count = call.arguments.get("num_rounds", 1)
             method(*call.args, **call.kwargs)
         self._refuse("it configures no round")
+
+    def _refuse_early_evaluation(self) -> None:
+        with self._refuse_on_error():
+            source, call = Source.from_frame(next(filter(is_app_code, _iterate_frames(sys._getframe()))))
+            source.refuse(
+                call,
+                "needs the result of evaluate_fn, which no box runs; leave the evaluation of round 0 to the "
+                "inherited start, and move a rule that uses it into the client",
+            )
 
     def _run_legacy_server(self, server: Any, config: Any) -> NoReturn:
         with self._refuse_on_error():

@@ -188,6 +188,7 @@ class StrategyCheck:
             objects | {id(model): MODEL, id(nodes): GRID},
             inputs.names | self._flower_names,
             dict.fromkeys(inputs.assigned_names, CONFIG) | dict.fromkeys(_MODEL_ATTRIBUTES, MODEL),
+            inputs.is_entry_replaced,
         )
         for _ in checker.iterate_passes():
             for check in self._effect_checks:

@@ -113,7 +113,60 @@ class Scheduler:
     def step(self): self.rate /= 2
 scheduler = Scheduler()
 """
+OWN_START = """
+def evaluate_model(number, arrays): return MetricRecord({{"loss": 1.0}})
+class Custom(FedAvg):
+    def start(self, grid, arrays, num_rounds, train_config, evaluate_config, evaluate_fn=None):
+        def wrapper(number, model):
+            metrics = evaluate_fn(number, model)
+            {rule}
+            return metrics
+        {statement}
+        function = wrapper if evaluate_fn else None
+        return super().start(grid, arrays, num_rounds, 9, train_config, evaluate_config, {argument})
+"""
+HISTORY = "history = []"
+
+
+def create_start(rule="pass", statement="pass", argument="function"):
+    source = OWN_START.format(rule=rule, statement=statement, argument=argument)
+    return create_message_source("Custom()", source, start=EVALUATING_START)
+
+
+def create_reply_loop(statement):
+    body = f"replies = list(replies)\nfor index, reply in enumerate(replies):\n {statement}\nreturn SUPER"
+    return create_subclass(HISTORY, aggregate_train=body)
+
+
 ACCEPTED_APPS = {
+    "logging wrapper of evaluate_fn": create_start("print(train_config['lr'])"),
+    "forwarded evaluate_fn": create_start(argument="evaluate_fn"),
+    "branch on evaluate_fn": create_start(statement="if evaluate_fn: train_config['lr'] = 0.25"),
+    "metrics of each reply": create_reply_loop(
+        "item = reply.content['metrics']; history.extend([index, item['train_loss'], item.get('a'), dict(item)])"
+    ),
+    "other key of the settings": create_feedback(
+        "settings, history = {'lr': 0.2, 'path': '.'}, []",
+        "settings['lr']",
+        "history.extend([settings['lr'], settings.get('path'), settings.get('absent', 1)])",
+    ),
+    "names of the arrays": create_subclass(
+        HISTORY,
+        aggregate_train="arrays, _ = SUPER\nhistory.append({k: v.numpy() for k, v in arrays.items()})\n"
+        "return arrays, None",
+    ),
+    "wait with a deadline": create_main(
+        "end = time.time() + 60\nwhile len(grid.get_node_ids()) < 3 and time.time() < end: time.sleep(1)\nSTART"
+    ),
+    "test of accept_failures": create_subclass(
+        aggregate_fit="if not self.accept_failures and failures:\n return None, {}\nreturn SUPER"
+    ),
+    "conditional expression and with": create_subclass(
+        "import os, typing",
+        configure_train="config['a'] = json.dumps([os.path.join('a', typing.cast(str, 'b'))])\nreturn SUPER",
+        configure_evaluate="return SUPER if number % 2 == 0 else []",
+        aggregate_train="with np.errstate():\n return SUPER",
+    ),
     "own loop with checkpoints": create_loop(),
     "checkpoint": create_subclass(
         "def save_model(path, record): np.savez(path, **{key: item.numpy() for key, item in record.items()})",
@@ -170,6 +223,60 @@ def run(strategy, grid, arrays, config):
     return grid
 """
 REFUSED_APPS = {
+    "decay in a wrapper of evaluate_fn": (
+        create_start("if metrics['loss'] > 0: train_config['lr'] /= 2"),
+        "in wrapper .* may change an input",
+    ),
+    "rate from the initial loss": (
+        create_start(statement="if evaluate_fn: train_config['lr'] = evaluate_fn(0, arrays)['loss']"),
+        "needs the result of evaluate_fn",
+    ),
+    "loop that passes the config to evaluate_fn": (
+        create_loop("evaluate_fn(number, arrays)", "evaluate_fn(number, arrays, train_config)").replace(
+            "def evaluate_model(number, arrays):",
+            "def evaluate_model(number, arrays, a={}):\n    a['lr'] = 1",
+        ),
+        "in evaluate_model .* may change an input",
+    ),
+    "loop that stores evaluate_fn": (
+        create_loop("self.summary()", "self.f = evaluate_fn\n        if self.f: train_config['lr'] = 1"),
+        "stores evaluate_fn",
+    ),
+    "loop only with evaluate_fn": (
+        create_loop("self.summary()", "if not evaluate_fn: return super().start(grid, initial_arrays)"),
+        "also calls start",
+    ),
+    "config in an entry": (
+        create_feedback("state = {'a': None}", "1.0; state['a'] = config", "state['a']['lr'] = 2"),
+        "may change an input",
+    ),
+    "config in a new entry": (
+        create_feedback("state = {}", "1.0; state.update(a=config)", "state.get('a')['lr'] = 2"),
+        "may change an input",
+    ),
+    "config in place of a number": (
+        create_feedback("", "1.0; self.rate = config", "self.rate['lr'] = 2"),
+        "may change an input",
+    ),
+    "changed weight of a reply": (
+        create_reply_loop("item = reply.content['metrics']; item['num-examples'] = 1"),
+        "may change the metrics of a reply.*copy.deepcopy",
+    ),
+    "updated metrics of a reply": (create_reply_loop("reply.content['metrics'].update(a=1)"), "may change"),
+    "reply beside its metrics": (
+        create_reply_loop("[reply.content['metrics'], reply][1].content.clear()"),
+        "may change the replies",
+    ),
+    "array of a reply": (create_reply_loop("reply.content['arrays']['head'].data = b''"), "may change"),
+    "wait that changes the config": (
+        create_main("while len(grid.get_node_ids()) > 9 and config.clear(): time.sleep(1)\nSTART"),
+        "depends on the nodes",
+    ),
+    "training in some rounds": (
+        create_subclass(configure_train="return SUPER if number < 999 else []"),
+        "returns something else",
+    ),
+    "timer": (create_feedback("", "1.0; self.begin = time.time()", "pass"), "move timers"),
     "second start in a helper": (
         create_main("START\nrun(strategy, grid, arrays, config)", RUNNER),
         "uses the grid",
