@@ -461,6 +461,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A faulty metric in small batches](faulty-metric-in-small-batches.md)
 - [A Flower app without its pyproject.toml swapped layers](flower-without-project.md)
 - [A Flower client with partial replies missed a replaced backbone](flower-replaced-backbone.md)
+- [A Flower round in which every client declined was repeated for ever](flower-declined-round.md)
 - [A Flower serverapp's seed reached every client](flower-server-seed.md)
 - [A Flower strategy's config never reached the client](flower-strategy-config-omitted.md)
 - [A metric name of 65 characters refused every update](long-metric-names.md)
@@ -495,6 +496,8 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [The limit of a metric followed each site's median](metric-limit-per-site.md)
 - [The metrics of a capped update lost their weight](metric-weight-of-a-capped-update.md)
 - [The process that creates round 0](initial-model-process.md)
+- [The source check missed three ways to change a Flower config](flower-hidden-rules.md)
+- [The source check refused common logging code](flower-harmless-refusals.md)
 - [The trainer kept its old site after `members update --site`](trainer-kept-its-old-site.md)
 - [Trainer isolation](trainer-isolation.md)
 - [Unsupported Flower clients](unsupported-flower-clients.md)

@@ -9,4 +9,4 @@ A peer can hold a model before its ledger has the record. The record's digest th
 
 **Cost.** After an upgrade, a schedule moves back by the fleet's earlier empty rounds. A Flower round in which no box contributes is repeated. A `model set` still counts as one round, as do empty rounds of store version 7 and earlier.
 
-**Tests.** `test_unchanged_rounds_do_not_advance_the_schedule` and `test_count_is_exact_or_unknown_and_known_one_round_ahead_of_the_ledger`.
+**Replaced** by [a count of admin rounds](flower-declined-round.md), because the repeated round never ended.

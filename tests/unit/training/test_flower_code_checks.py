@@ -495,3 +495,11 @@ def test_config_from_the_environment_of_a_box_is_equal_on_all_boxes_or_refused(w
                 trainer.fit(trainer.get_initial_weights(), FitContext(0, "peer", "site")).weights["head"][0]
             )
         assert len(heads) == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=ConfigurationError, reason="all code in configure_train counts as config code"
+)
+def test_timer_in_config_code_is_accepted(write_app):
+    write_app(create_subclass(configure_train="self.start_time = time.time()\nreturn SUPER"))
+    assert_same_messages()

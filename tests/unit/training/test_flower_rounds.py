@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from hubfleet.aggregation.manifest import MAX_METRIC_COUNT
+from hubfleet.errors import InvalidUpdateError
 from hubfleet.training.flower import FlowerTrainer
 from hubfleet.training.trainer import FitContext
 from hubfleet.updates.updates import _check_numbers
@@ -44,6 +45,25 @@ def test_admin_rounds_do_not_advance_the_schedule(write_app):
     assert [(item[1], item[2]) for item in sys.modules["numpy_project"].received] == [
         *(("train", "1"), ("evaluate", "1"), ("train", "2"), ("evaluate", "4"), ("train", "5"))
     ]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the trainer does not know that its update is pending"
+)
+def test_round_that_a_change_interrupts_is_trained_once(write_app):
+    write_app(create_legacy_source())
+    weights = (trainer := load_node()).get_initial_weights()
+    for base_round in (0, 1):  # Round 1 has a pin, and commits before the update of base round 0 arrives.
+        trainer.fit(dict(weights), FitContext(base_round, "peer", "site", admin_round_count=base_round))
+    rounds = [item[2] for item in sys.modules["numpy_project"].received if item[1] == "train"]
+    assert rounds.count("1") == 1
+
+
+def test_reply_with_arrays_under_the_key_of_the_metrics_fails(write_app):
+    write_app(create_message_source().replace('"arrays": reply, "metrics"', '"metrics": reply, "counts"'))
+    weights = (trainer := load_node()).get_initial_weights()
+    with pytest.raises(InvalidUpdateError, match="arrays under 'metrics'"):
+        trainer.fit(dict(weights), FitContext(0, "peer", "site"))
 
 
 def test_client_with_partial_replies_receives_a_replaced_backbone(write_app):
