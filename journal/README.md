@@ -8,6 +8,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [`evaluated_round` was wrong in a round with a late update](evaluated-round-of-late-updates.md)
 - [`model set --file` through a slow box stopped all commits](model-set-stopped-all-commits.md)
 - [A batch that returned to its relay was rounded twice](returned-batch-was-rounded-twice.md)
+- [A box accepted archive copies that exceed its memory](short-box-accepted-rounds-it-cannot-load.md)
 - [A coordinator without space for vectors stayed a hub](full-coordinator-stayed-a-hub.md)
 - [A crash left `model.json` describing another model](stale-description-after-a-crash.md)
 - [A dropped `model set` could commit its model under another round's updates](dropped-replacement-committed-under-other-updates.md)
@@ -24,7 +25,9 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A pruned round kept its archive file](pruned-model-kept-its-hard-link.md)
 - [A relay noticed its slow uplink only after it had become a hub](late-uplink-check.md)
 - [A refused vector withdrew its peer's vote](refused-vector-withdrew-vote.md)
+- [A repair stored the model of empty rounds hundreds of times](repair-unshared-the-empty-rounds.md)
 - [A restarted coordinator ignored the latest close](restarted-coordinator-missed-the-close.md)
+- [A restored round stayed on one disk until the sample reached it](restored-round-waited-for-the-sample.md)
 - [A returning majority never met survivors that had moved](moved-survivors-never-met-the-majority.md)
 - [A rollback to a round with some ties dropped the later ones](rollback-dropped-later-ties.md)
 - [A rollback untied the tied tensors](rollback-untied-tensors.md)
@@ -236,6 +239,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A disk without free space kept the symbols of expired models](full-disk-kept-expired-symbols.md)
 - [A failed deletion of a vector was never retried](failed-unlink.md)
 - [A failed rewrite destroyed an update of store version 2](eviction-before-a-rewrite.md)
+- [A low disk counted each hard link as a model](low-disk-counted-links-as-models.md)
 - [A majority that could not store a model counted as a quorum](unwritable-rounds-counted-as-quorum.md)
 - [A peer that restarted on a read-only disk served nothing](restart-on-a-read-only-disk.md)
 - [A peer with a slow disk reported its rounds too late](slow-disk-delayed-reports.md)
@@ -601,6 +605,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A site missed the candidate's heartbeat after a change of its parent](new-parent-in-the-heartbeat-tree.md)
 - [A slow coordinator never received the reports about itself](reports-queued-behind-the-shard.md)
 - [A slow majority committed rounds faster than they left it](slow-majority.md)
+- [A start hashed a damaged shared file once per round](damaged-shared-file-delayed-the-start.md)
 - [A voter with memory for under two models stopped the fleet for good](short-voter-stopped-the-fleet.md)
 - [Each change rewrote the whole log](logs-were-rewritten-whole.md)
 - [Every peer of a site imported after an outage](every-peer-imported-after-an-outage.md)

@@ -134,6 +134,10 @@ class VirtualDisk:
         """A change of the cached content counts as a write."""
         return f"{self.get_identity(path)}:{zlib.crc32(self.files.get_file(path).data)}"
 
+    def get_change_time(self, path: str) -> int:
+        self._begin_read()
+        return self.files.get_file(path).change_time
+
     def is_shared(self, path: str) -> bool:
         self._begin_read()
         inode = self.files.get_file(path)

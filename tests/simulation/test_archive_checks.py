@@ -130,3 +130,25 @@ def test_restart_of_a_replica_with_a_slow_disk_causes_no_check_of_all_rounds(sim
     simulation.run_for(3 * CHECK_SECONDS)
 
     assert SAMPLE_COUNT / 2 <= max(request_sizes) <= 3 * (SAMPLE_COUNT + NEWEST_COUNT)
+
+
+@pytest.mark.parametrize("round_number", [20, 24, 28])
+def test_round_that_an_operator_restores_is_passed_on_by_the_first_check(simulation, round_number):
+    replicas = simulation.list_round_replicas(round_number)
+    prefix, files = f"archive/{round_number:010}", replicas[0].disk.files
+    backup = {path: inode.data for path, inode in files.get_files().items() if path.startswith(prefix)}
+    simulation.scheduler.ignored_checkers.add("P2")  # The test itself removes every copy.
+    for host in replicas:
+        host.kill()
+        for path in backup:
+            host.disk.files.remove(path)
+        host.disk.files.sync_directory("archive")
+    for path, content in backup.items():
+        files.create(path)
+        files.write(path, 0, content)
+    for host in replicas:
+        host.start()
+
+    simulation.run_until(
+        lambda: len(simulation.list_round_replicas(round_number)) >= 3, 2.5 * CHECK_SECONDS, "the third copy"
+    )

@@ -7,6 +7,8 @@ from unittest import mock
 
 import pytest
 
+from hubfleet.archive.replicas import CopyState, KeepRounds
+from hubfleet.dissemination.disseminator import ModelDisseminator
 from hubfleet.dissemination.model_buffer import ModelBuffer
 from hubfleet.runtime.memory_limit import MemoryLimit
 from hubfleet.store import deltas
@@ -168,3 +170,38 @@ def test_replica_that_cannot_follow_the_rounds_keeps_no_model_on_the_other_disks
         assert max(unarchived_counts[10:]) <= 3
         limit_memory([short], 8)
         restart_hosts([short])
+
+
+def test_box_with_memory_for_three_models_that_misses_the_proposals_does_not_delay_the_archive(monkeypatch):
+    """On a fast network, each proposal commits before the box has downloaded its whole model."""
+    has_memory = ModelDisseminator._has_memory
+    monkeypatch.setattr(
+        ModelDisseminator, "_has_memory", lambda self, target, is_proposal=False: has_memory(self, target)
+    )
+    test_replica_that_cannot_follow_the_rounds_keeps_no_model_on_the_other_disks(3)
+
+
+def test_box_refuses_the_copy_of_a_round_that_exceeds_its_memory_after_a_rollback():
+    with run_fleet() as simulation:
+        *able, short = simulation.hosts
+        short.kill()
+        limit_memory([short], 1)
+        large_round = set_model(simulation, able[0], create_model(simulation, 0.5, EXTRA_COUNT))
+        simulation.wait_for_round(large_round + 2, able)
+        small_round = set_model(simulation, able[0], create_model(simulation, 0.5, 0))
+        run_to_round(simulation, small_round + 2)
+
+        def is_refused():
+            return request_copy_state(simulation, able[0], short, large_round) == CopyState.REFUSED
+
+        assert any(is_refused() or simulation.run_for(2.0) for _ in range(5))
+        assert request_copy_state(simulation, able[0], short, small_round) != CopyState.REFUSED
+
+
+def request_copy_state(simulation, sender, host, round_number):
+    async def send_request(peer):
+        history = peer.components.history
+        request = KeepRounds((round_number,), history.get_branch(round_number), is_required=True)
+        return (await history.call(host.id, request, list[CopyState]))[0][0]
+
+    return simulation.call_peer(sender, send_request)

@@ -198,7 +198,7 @@ class Archive:
         record = self._context.ledger.record
         first_round = record.body.archived_round_count
         # A peer without the memory for the rounds is still the first replica of some, and collects for its substitute.
-        last_round = self._disseminator.held_round if self._copies.can_load_model else record.round
+        last_round = self._disseminator.held_round if self._copies.can_follow_rounds else record.round
         stop_round = min(last_round + 1, first_round + NEW_ROUND_WINDOW)
         return [
             number
@@ -238,7 +238,9 @@ class Archive:
                 if round_number not in unchecked_rounds:
                     await self.pruner.remove_round(round_number, self._is_obsolete)
             if disseminator.held_round == held_round:
-                changed = disseminator.held_changed if self._copies.can_load_model else context.ledger_changed
+                changed = (
+                    disseminator.held_changed if self._copies.can_follow_rounds else context.ledger_changed
+                )
                 await changed.wait(context.heartbeat_interval * (1 if rounds else REPAIR_HEARTBEATS))
 
     def _must_check_replicas(self, round_number: int) -> bool:
@@ -328,6 +330,8 @@ class Archive:
             lambda: self._replicas.failing_since,
             context.ledger.round,
         )
+        # An operator may have restored the only copy of a round while this peer was stopped.
+        schedule.unsettle_rounds(await self._store.list_changed_rounds(schedule.newest_count))
         while True:
             # Once a roster has removed a replica, its rounds have fewer copies until they are repaired.
             await context.roster_changed.wait(self.get_repair_interval() * context.rng.uniform(0.5, 1))

@@ -47,9 +47,15 @@ class CheckSchedule:
         self._states = bytearray()
         """The _RoundState of each round number."""
         self._extend(rounds := sorted(stored_rounds))
-        # The newest rounds may never have been complete. The rest of NEWEST_ROUND_COUNT shows a longer gap.
-        for number in rounds[: -(NEWEST_ROUND_COUNT * 3 // 4)]:
+        self.newest_count = NEWEST_ROUND_COUNT * 3 // 4
+        """So many stored rounds may never have been complete. The rest of NEWEST_ROUND_COUNT shows a longer gap."""
+        for number in rounds[: -self.newest_count]:
             self._states[number] = _RoundState.SETTLED
+
+    def unsettle_rounds(self, rounds: list[int]) -> None:
+        self._extend(rounds)
+        for number in rounds:
+            self._states[number] = _RoundState.UNSETTLED
 
     def record_result(self, round_number: int, states: Mapping[int, CopyState]) -> None:
         """A replica that has confirmed the round, and is unreachable now, needs nothing during its grace period."""
@@ -67,7 +73,7 @@ class CheckSchedule:
             and set(answers) == {CopyState.KEPT}
             and len(answers) >= (MIN_COPY_COUNT if was_settled else len(states))
         )
-        self._has_regressed |= self._states[round_number] == _RoundState.SETTLED and not is_settled
+        self._has_regressed |= was_settled and not is_settled
         self._states[round_number] = _RoundState.SETTLED if is_settled else _RoundState.UNSETTLED
 
     def iterate_due_rounds(self, rounds: list[int]) -> Iterator[list[int]]:
@@ -90,6 +96,7 @@ class CheckSchedule:
             for number in remaining:
                 states[number] = _RoundState.DUE
             yield remaining
+            self._has_regressed = False  # This check has covered every round.
 
     def _extend(self, rounds: list[int]) -> None:
         self._states += bytes(max(0, max(rounds, default=0) + 1 - len(self._states)))

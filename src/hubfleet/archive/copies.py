@@ -18,7 +18,7 @@ from hubfleet.errors import PrunedError, UnavailableError
 from hubfleet.ledger.change import LEASE_TIMEOUT_FACTOR, count_valid_rounds
 from hubfleet.ledger.record import Commit
 from hubfleet.runtime.buffers import Buffer
-from hubfleet.runtime.memory_limit import COPY_BUFFER_COUNT
+from hubfleet.runtime.memory_limit import COPY_BUFFER_COUNT, ROUND_BUFFER_COUNT
 from hubfleet.runtime.tasks import Signal, get_time, run_concurrently
 from hubfleet.storage.durable import CorruptionError
 from hubfleet.store.files import ARCHIVE_DIRECTORY, RECENT_DIRECTORY
@@ -61,6 +61,8 @@ class ArchiveCopies:
         self._changed = Signal(disseminator.held_changed)
         self._failed_fetches: dict[int, dict[int, tuple[float, float]]] = {}
         """For each round and source that did not deliver it, the time of the failure and the delay of a retry."""
+        self._oversized_rounds: dict[int, int] = {}
+        """The model size of each round whose fetch has lacked the memory."""
         self._released: set[int] = set()
         self._pinned: dict[int, int] = {}
         """For each copy that a hand-over relies on, the last round in which its change can commit."""
@@ -213,10 +215,17 @@ class ArchiveCopies:
             lease.cancel()
 
     @property
-    def can_load_model(self) -> bool:
-        """Whether the latest model fits into the memory. Otherwise this peer gets no further round."""
+    def can_follow_rounds(self) -> bool:
+        """Whether a round of the latest model fits into the memory. Otherwise this peer gets no further round."""
         context = self._context
-        return context.memory_limit.has_room(context.ledger.record.body.model.size, COPY_BUFFER_COUNT)
+        return context.memory_limit.has_room(context.ledger.record.body.model.size, ROUND_BUFFER_COUNT)
+
+    def _can_load_round(self, round_number: int) -> bool:
+        """A round above the held one arrives only through the spread, and any other by a fetch."""
+        if round_number > self._disseminator.held_round:
+            return self.can_follow_rounds
+        size = self._oversized_rounds.get(round_number, self._context.ledger.record.body.model.size)
+        return self._context.memory_limit.has_room(size, COPY_BUFFER_COUNT)
 
     def is_pinned(self, round_number: int) -> bool:
         return round_number in self._pinned
@@ -316,7 +325,7 @@ class ArchiveCopies:
             (is_leaving and (is_new or request.max_age is not None))
             or (needs_space and not self._space.has_room(_secures_min_copies(request)))
             or (failure_age < retry_seconds + check_seconds and not self.has_copy(round_number))
-            or (is_new and not (self.can_load_model or self.has_files(round_number)))
+            or not (self._can_load_round(round_number) or self.has_files(round_number))
             or round_number in self._store.unreadable_rounds
             or (now - self._store.read_error_time < retry_seconds and request.is_pinned)
         ):
@@ -384,6 +393,9 @@ class ArchiveCopies:
         try:
             commit, model = await history.fetch_record(round_number, [job.source]), None
             if not history.is_pruned(round_number):
+                size = commit.record.body.model.size
+                if not self._context.memory_limit.has_room(size, COPY_BUFFER_COUNT):
+                    self._oversized_rounds[round_number] = size
                 model = await history.fetch_model(commit, [job.source], is_repair=True)
             await self.save_copy(commit, model)
         except PrunedError:

@@ -7,8 +7,10 @@ Space is counted in saved rounds, and the scarcer of bytes and inodes decides.
 """
 
 import errno
+import itertools
 import logging
 import math
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 from hubfleet.archive.erasure_code import BLOCK_COUNT
@@ -130,6 +132,12 @@ def is_archive_full(roster: Roster, peer_count: int, full_peer_count: int) -> bo
     return full_peer_count > 0 and peer_count - full_peer_count < needed_count
 
 
+def list_unshared_rounds(rounds: Iterable[int], list_models: Callable[[int], list[bytes]]) -> list[int]:
+    """Return rounds sorted, with only the first of those that share a file, since only all of them free its space."""
+    groups = itertools.groupby(sorted(rounds), lambda number: list_models(number) or number)
+    return [next(group) for _, group in groups]
+
+
 def compute_space_state(
     state: SpaceState,
     free_bytes: int,
@@ -227,7 +235,10 @@ class ArchiveSpace:
         was_low, was_full = self.state.is_low, self.is_full
         working_count = count_working_rounds(self._context.roster, self._vector_size / round_bytes)
         reserve = compute_reserve(round_bytes, working_count)
-        rounds = sorted(self._store.archived_rounds) if usable_bytes < reserve else []
+        store = self._store
+        rounds = (
+            list_unshared_rounds(store.archived_rounds, store.list_models) if usable_bytes < reserve else []
+        )
         self.state = compute_space_state(self.state, usable_bytes, round_bytes, rounds, working_count)
         self.is_full = self._is_below(working_count)
         self.has_surplus_room = usable_bytes >= NORMAL_RESERVE_FACTOR * reserve

@@ -111,16 +111,16 @@ async def _find_damage(components: PeerComponents) -> str | None:
     damaged_round = -1
     # state.held_round is saved late, and a newer round may have moved to the archive meanwhile.
     archived_round = max(store.archived_rounds, default=-1)
-    for round_number in [n for n in store.recent_rounds if n >= max(state.held_round, archived_round)]:
-        for sha256 in store.list_models(round_number):
-            if not await store.verify_model(round_number, sha256):
-                damaged_round = max(damaged_round, round_number)
+    rounds = [n for n in store.recent_rounds if n >= max(state.held_round, archived_round)]
+    # Listed first, since a damaged file takes all its hard links out of the index.
+    for round_number, sha256 in [(n, item) for n in rounds for item in store.list_models(n)]:
+        if not await store.verify_model(round_number, sha256):
+            damaged_round = max(damaged_round, round_number)
     complete_rounds = store.list_complete_rounds()
     if state.fence is None:
         await _discard_foreign_records(components)
     for round_number in complete_rounds:
-        if disseminator.held is None:
-            models = store.list_models(round_number)
+        if disseminator.held is None and (models := store.list_models(round_number)):
             disseminator.held = await components.history.verify_round(round_number)
             # Without damage, the check fails only for a round whose stored models are candidates that lost.
             if not store.has_record(round_number) or store.list_models(round_number) != models:

@@ -57,6 +57,9 @@ class Disk(Protocol):
     def get_version(self, path: str) -> str:
         """Return a value that changes when the file is written or replaced. It may change at other times too."""
 
+    def get_change_time(self, path: str) -> int:
+        """Return a positive value that orders the files by their latest write or rename, unless the clock was set."""
+
     def is_shared(self, path: str) -> bool:
         """Return whether a file has another hard link."""
 

@@ -87,6 +87,9 @@ class LocalDisk:
         status = os.stat(self._resolve_path(path))
         return f"{status.st_ino}:{status.st_size}:{status.st_ctime_ns}"
 
+    def get_change_time(self, path: str) -> int:
+        return os.stat(self._resolve_path(path)).st_ctime_ns
+
     def is_shared(self, path: str) -> bool:
         return os.stat(self._resolve_path(path)).st_nlink > 1
 

@@ -123,6 +123,26 @@ class StoreFiles:
     def get_version(self, name: str) -> str:
         return _access_file(name, self._disk.get_version)
 
+    def list_linked_rounds(self, key: ModelKey, rounds: list[int]) -> list[int]:
+        """Return those of rounds whose model is known to be a hard link to the file of key."""
+        versions = {}
+        for number in (key[0], *rounds):
+            with suppress(OSError):
+                versions[number] = self.get_version(format_model_name(number, key[1]))
+        return [
+            number for number in rounds if number in versions and versions[number] == versions.get(key[0])
+        ]
+
+    def read_change_times(self, rounds: list[int]) -> dict[int, int]:
+        """Return the change time of each record of rounds that is accessible in archive/."""
+        times = {}
+        for number in rounds:
+            with suppress(OSError):
+                times[number] = self._disk.get_change_time(
+                    f"{ARCHIVE_DIRECTORY}/{format_record_name(number)}"
+                )
+        return times
+
     def read_durably(self, name: str, read: Callable[[], ResultT]) -> ResultT:
         """Call read, which evicts the cache, and then sync the file if it is in archive/: a `cp` may end during read.
 
@@ -171,10 +191,10 @@ class StoreFiles:
             self._disk.create(temporary_path)
             self._disk.write(temporary_path, 0, parts)
 
-    def write_model(self, key: ModelKey, model: Buffer, source_round: int | None) -> None:
-        """Like write, but make a hard link if source_round has an intact whole file of the same model."""
+    def write_model(self, key: ModelKey, model: Buffer, source_rounds: list[int]) -> None:
+        """Like write, but make a hard link if one of source_rounds has an intact whole file of the same model."""
         name = format_model_name(*key)
-        if source_round is not None:
+        for source_round in source_rounds:
             for directory in (RECENT_DIRECTORY, ARCHIVE_DIRECTORY):
                 with suppress(OSError), stage_replacement(self._disk, f"{RECENT_DIRECTORY}/{name}") as path:
                     self._disk.link(f"{directory}/{format_model_name(source_round, key[1])}", path)

@@ -22,6 +22,7 @@ from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequenc
 from contextlib import AbstractAsyncContextManager, contextmanager, nullcontext, suppress
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import islice
 
 from hubfleet.context import PeerContext
 from hubfleet.errors import HubfleetError
@@ -50,6 +51,7 @@ from hubfleet.store.files import (
 logger = logging.getLogger(__name__)
 
 CACHED_COMMIT_COUNT = 8
+STAT_BATCH_COUNT = 256  # Per disk operation, so that none lasts long enough to count as hung.
 READ_RETRY_SECONDS = 1.0
 PARENT_CHECK_SECONDS = 30.0
 MAX_DAMAGE_RETRY_HEARTBEATS = 30
@@ -165,6 +167,16 @@ class RoundStore:
                 if number in self.archived_rounds:
                     self.suspect_rounds.add(number)
             self.unsynced_rounds.discard(number)
+
+    async def list_changed_rounds(self, newest_count: int) -> list[int]:
+        """Return the older archived rounds whose record has changed since the newest newest_count began to arrive."""
+        rounds, times = sorted(self.archived_rounds), dict[int, int]()
+        older_rounds, newest_rounds = rounds[:-newest_count], rounds[-newest_count:]
+        for start in range(0, len(rounds) if older_rounds else 0, STAT_BATCH_COUNT):
+            batch = rounds[start : start + STAT_BATCH_COUNT]
+            times |= await self.run_on_disk(partial(self.files.read_change_times, batch))
+        min_time = min((times[number] for number in newest_rounds if number in times), default=0)
+        return [number for number in older_rounds if times.get(number, 0) > min_time]
 
     def is_conflicting(self, commit: Commit) -> bool:
         return self._context.ledger.is_conflicting(commit.round, commit.record.hash)
@@ -390,8 +402,8 @@ class RoundStore:
     ) -> memoryview | None:
         """Return the verified model if it is in memory or on disk. With is_writable, the caller may change it."""
         cache, key = self.cache, (round_number, manifest.sha256)
-        if not self.has_model(*key) and (sharing_round := self._find_sharing_round(*key)) is not None:
-            key = sharing_round, manifest.sha256
+        if not self.has_model(*key) and (sharing_rounds := self._list_sharing_rounds(*key)):
+            key = sharing_rounds[0], manifest.sha256
         # After a start, several readers need the held model at once. Only the first reads the files.
         is_shared = key in self.deltas.derived or round_number >= self.get_held_round()
         async with self._read_lock if is_shared and not cache.find_entry(manifest.sha256) else nullcontext():
@@ -466,7 +478,7 @@ class RoundStore:
         """Call read with the chain of key, and return None if it fails. Damage removes the model from the index."""
         if not self.has_model(*key):
             return None
-        (round_number, sha256), chain = key, self.deltas.list_chain(key)
+        round_number, chain = key[0], self.deltas.list_chain(key)
         try:
             return await self._retry_read(partial(read, chain), round_number)
         except OSError as error:
@@ -475,13 +487,28 @@ class RoundStore:
             self._record_read_error(round_number, error)
             if is_damage(error):
                 logger.warning("the model of round %d is damaged: %s", round_number, error)
-                self._models[round_number].remove(sha256)
-                self._unusable_models.setdefault(round_number, {})[sha256] = None
-                self._damaged_files[round_number, sha256] = damage = _Damage(error.errno == errno.EIO)
-                for callback in () if damage.is_device_error else self.model_lost_callbacks:
-                    callback(round_number, sha256)
-                self.changed.notify()
+                await self._unindex_damaged_model(key, error.errno == errno.EIO)
             return None
+
+    async def _unindex_damaged_model(self, key: ModelKey, is_device_error: bool) -> None:
+        """The rounds that are hard links to its file follow, or each would be hashed, and used as a link's source.
+
+        EIO may be transient, so in an open store it does not take the held round away with an older link.
+        """
+        (round_number, sha256), linked_rounds = key, list[int]()
+        may_have_links = self._is_whole(key) and not (is_device_error and self._context.is_store_open)
+        if may_have_links and (rounds := list(self._iterate_whole_rounds(*key))):
+            linked_rounds = await self.run_on_disk(partial(self.files.list_linked_rounds, key, rounds))
+        if not self.has_model(*key):
+            return
+        for number in (round_number, *linked_rounds):
+            if self.has_model(number, sha256):
+                self._models[number].remove(sha256)
+                self._unusable_models.setdefault(number, {})[sha256] = None
+                self._damaged_files[number, sha256] = _Damage(is_device_error)
+                for callback in () if is_device_error else self.model_lost_callbacks:
+                    callback(number, sha256)
+        self.changed.notify()
 
     async def _write(
         self,
@@ -563,19 +590,26 @@ class RoundStore:
             await self.run_on_disk(partial(self._disk.remove, CHUNKED_PATH))
             raise
 
-    def _find_sharing_round(self, round_number: int, sha256: bytes) -> int | None:
-        """Return another round whose model is this one, and is stored whole."""
-        rounds = self._context.ledger.get_sharing_round(round_number), round_number - 1, round_number + 1
-        return next(
-            (item for item in rounds if item != round_number and self._is_whole((item, sha256))), None
-        )
+    def _iterate_whole_rounds(self, round_number: int, sha256: bytes) -> Iterator[int]:
+        """Yield each other round that stores this model whole, the last indexed first."""
+        for number, hashes in reversed(self._models.items()):
+            if sha256 in hashes and number != round_number and self._is_whole((number, sha256)):
+                yield number
+
+    def _list_sharing_rounds(self, round_number: int, sha256: bytes) -> list[int]:
+        """Return a few other rounds that store this model whole. A repair fetches unchanged rounds in any order."""
+        get_sharing_round = self._context.ledger.get_sharing_round
+        rounds = [first_round := get_sharing_round(round_number), round_number - 1, round_number + 1]
+        if first_round != round_number or get_sharing_round(round_number + 1) == round_number:
+            rounds += islice(self._iterate_whole_rounds(round_number, sha256), 1)
+        return [n for n in dict.fromkeys(rounds) if n != round_number and self._is_whole((n, sha256))]
 
     async def _write_model(self, key: ModelKey, model: Buffer, add_to_index: Callable[[], None]) -> None:
         def update_index() -> None:
             self.deltas.derived.discard(key)
             add_to_index()
 
-        write_model = partial(self.files.write_model, key, model, self._find_sharing_round(*key))
+        write_model = partial(self.files.write_model, key, model, self._list_sharing_rounds(*key))
         with self._index_failed_write(*key):
             await self._write(self._model_lock, write_model, update_index)
 

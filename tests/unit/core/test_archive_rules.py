@@ -4,7 +4,7 @@ import pytest
 
 from hubfleet.archive import progress as archive_progress
 from hubfleet.archive.progress import MAX_CONFIRMATION_LAG, compute_progress, is_archived
-from hubfleet.archive.space import SpaceState, compute_reserve, compute_space_state
+from hubfleet.archive.space import SpaceState, compute_reserve, compute_space_state, list_unshared_rounds
 from hubfleet.ledger.record import Commit
 from tests.unit.core.builders import build_next_record, create_ledger, create_roster
 
@@ -53,3 +53,9 @@ def test_reserve_follows_the_model_size():
 )
 def test_low_disk_gives_up_its_newest_copies(state, free_bytes, expected):
     assert compute_space_state(state, free_bytes, MODEL_SIZE, list(range(0, 200, 10))) == expected
+
+
+def test_low_disk_counts_the_rounds_that_share_a_file_as_one_copy():
+    models = {0: [], 1: [], 2: [b"a"], 3: [b"b"]} | {number: [b"c"] for number in range(4, 1000)}
+
+    assert list_unshared_rounds(reversed(models), models.get) == [0, 1, 2, 3, 4]

@@ -40,3 +40,14 @@ def test_successive_samples_cover_all_rounds():
     check_count = -(-len(ROUNDS) // SAMPLE_ROUND_COUNT)
 
     assert {number for _ in range(check_count) for number in run_check(schedule, ())} == set(ROUNDS)
+
+
+def test_loss_that_a_replica_reports_only_in_the_second_check_extends_that_check_to_all_rounds():
+    schedule = create_schedule()
+    for part in schedule.iterate_due_rounds(ROUNDS):
+        for number in part:
+            schedule.record_result(number, {0: CopyState.UNREACHABLE})
+    first_sample = set(part[: SAMPLE_ROUND_COUNT // 2])
+
+    assert len(run_check(schedule, first_sample)) == len(ROUNDS)
+    assert len(run_check(schedule, ())) < len(ROUNDS)
