@@ -1,6 +1,6 @@
 # Review of the checks that changed for release 0.6.0
 
-Every modified or deleted line of `tests/`, `simulator/`, `promise_check/`, `testbed/`, `spec/` and `docs/guarantees.md` from 20e780d7 to 97751117 was read by a developer who wrote none of them.
+Every modified or deleted line of `tests/`, `simulator/`, `promise_check/`, `testbed/`, `spec/` and `docs/guarantees.md` from 20e780d7 to 484e6d35 was read by a developer who wrote none of them.
 Changes that only follow a new name, signature or wording are not listed. No change hides a wrong model, a fork, or a lost round or update. The [previous review](review-of-changed-checks.md) has the earlier ones.
 
 ## Looser than necessary, and tightened
@@ -12,6 +12,7 @@ Changes that only follow a new name, signature or wording are not listed. No cha
 | `test_round_names_the_site_of_a_box_that_loses_power…` | The sum of two phases, in both cases | The sum only for a loss at the instant of the commit, where the box has not promised yet. The original assertions hold after 2 s, and in a new case after 0.5 s |
 | `test_black_hole_is_detected_in_about_10_seconds` at 0.5 s | A strict expected failure became a lenient one, so a return to 16 s would have passed | A further case requires 14 s. The one with 12 s passes on its seed, and keeps its mark, since other seeds miss it |
 | The monitoring checker | "No coordinator answers" ended the checks of liveness, also with a stable quorum on fast links | Only without a quorum, or beside a slow link. 28 seeds pass, and the planted bugs are found |
+| The test of an idle site under frequent changes | Its case with a planted bug was switched off, and the checker does not find that bug | Both cases run, and the test itself requires a judged ratio. The checker still accepts a missing one |
 
 ## Cases that passed, and were then expected to fail
 
@@ -35,6 +36,7 @@ The other new expected failures have new set-ups: two seeds of the sweep, a slow
 | `test_ledger_that_a_command_downloads…` measures the head | Commands download that, and the limit is the same. `members add` and `recover` still fetch the log |
 | Flower: two tests of the deleted probe are gone, and fixed node counts and file operations in `configure_train` are refused | Their code is gone, and the refusals are documented. Each former expected failure remains as a required refusal or match |
 | `test_invalid_commands_change_nothing` no longer refuses `--round` with `--statistics` | That is now allowed, and has a test. The case requires the refusal of a pattern without a match instead |
+| `test_unchanged_round_count.py` is deleted | Its count was replaced, and `test_admin_round_count.py` tests the new one |
 | `test_model_slots.py` passes a retry key | Each client's attempts share one, as in the routes. The limits are the same |
 | `test_restarted_minority_lists_the_sites…` and `test_probes_and_check_follow…` read `last_heard` | The same times and tolerance, and the first also requires that no outage is claimed |
 
@@ -55,5 +57,5 @@ None of those that were read asserts nothing. The tests of the manual, the dashb
 
 `store-v10` has no continuation file, which is all that format 10 adds. `store-v10-segmented` has both kinds, and its test fails if either is renamed.
 
-Each test that the known issues name exists and is marked, and each mark has a row. Three open bugs had neither, and now have both: [the logs of a long history](long-history.md#what-still-grows),
+At 97751117, each test that the known issues name exists and is marked, and each mark has a row. Three open bugs had neither, and now have both: [the logs of a long history](long-history.md#what-still-grows),
 [sums beside API transfers](sums-ignored-the-memory-limit.md), and [WAN bytes after a restart](misleading-command-output.md).
