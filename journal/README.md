@@ -136,6 +136,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A peer waited for another site's chunk that its own site already had](stuck-duplicate-requests.md)
 - [A peer with a failed disk forwarded no model](failed-bridge-forwards-no-model.md)
 - [A pin delayed a site's catch-up](pin-delayed-the-catch-up.md)
+- [A pin hid a site's download from its own boxes](pin-hid-a-download.md)
 - [A restarted box imported the model beside its site's delta](model-imported-beside-the-delta.md)
 - [A restarted relay catches up before it sums](sums-after-the-catch-up.md)
 - [A returning box started again if its site's importer stopped](awaited-import-lost.md)

@@ -8,7 +8,7 @@ from simulator.deadlines.fleets import draw_config, get_model_bytes
 from simulator.deadlines.runner import run_deadline_seed
 
 FIRST_SEED = 2_000_000_000
-REGRESSION_OFFSETS = (25, 120, 147, 178, 235, 4073)
+REGRESSION_OFFSETS = (25, 69, 120, 147, 178, 235, 4073)
 """Each has failed once. See journal/sweep-of-deadlines.md."""
 
 
@@ -38,9 +38,8 @@ def test_fast_sites_follow_a_majority_on_the_thinnest_link_after_a_removal():
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=False, reason="a known issue in README.md")
-@pytest.mark.parametrize("seed", [FIRST_SEED + 65, FIRST_SEED + 69])
-def test_site_that_needs_20_seconds_per_model_follows_a_series_of_changes(seed):
-    check_known_issue(seed, "P4")
+def test_site_that_needs_20_seconds_per_model_follows_a_series_of_changes():
+    check_known_issue(FIRST_SEED + 65, "P4")
 
 
 def test_fleets_reach_the_thresholds_of_the_warnings_in_both_precisions():

@@ -120,8 +120,14 @@ class ChunkServer:
         self._advert_timer.schedule(PARTIAL_ADVERT_DELAY)
 
     def _list_buffers(self) -> dict[ModelKey, ModelBuffer]:
+        """A pinned round that is also being caught up has two buffers, of which the fuller one is served."""
         staged = {(STAGING_ROUND, self.staged.manifest.sha256): self.staged} if self.staged else {}
-        return self.buffers | self.pinned_buffers | staged
+        pinned = {
+            key: buffer
+            for key, buffer in self.pinned_buffers.items()
+            if key not in self.buffers or buffer.chunks.bit_count() > self.buffers[key].chunks.bit_count()
+        }
+        return self.buffers | pinned | staged
 
     def advertise(self) -> None:
         latest_round = self._context.ledger.round
