@@ -58,8 +58,11 @@ class GeneratedMonitor:
         sites = [site.name + text for site in build_sites(FleetTable(sites_file=str(SITES_PATH)))
                  for _ in range(site.peer_count)]  # fmt: skip
         members = tuple(Member(index, f"p{index}{text}", site, "") for index, site in enumerate(sites))
-        ledger = Ledger.from_genesis(Genesis.create(b"fleet id", Roster(members, Settings()), bytes(64)))
-        self.context = SimpleNamespace(ledger=ledger, roster=ledger.roster, ledger_changed=Signal())
+        genesis = Genesis.create(b"fleet id", Roster(members, Settings()), bytes(64))
+        ledger = Ledger.from_genesis(genesis)
+        self.context = SimpleNamespace(
+            genesis=genesis, ledger=ledger, roster=ledger.roster, ledger_changed=Signal()
+        )
         self._round_log = RoundLog(
             SimpleNamespace(
                 context=self.context,
@@ -117,6 +120,7 @@ class GeneratedMonitor:
             commit_time=self._time,
             open_time=open_time,
             outage_seconds=0.0,
+            parent_known_time=self._time,
         )
         recorder = RoundRecorder(timing, None, self._time)
         recorder.parent_accept_seconds = 1.0

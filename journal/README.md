@@ -179,6 +179,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A short pause of a relay made a slow site upload up to three vectors](paused-relay-tripled-an-upload.md)
 - [A site behind NAT forgot its fleet's addresses when it rejoined](rejoining-site-forgot-addresses.md)
 - [A slow site sent an update twice, or left its uplink idle](one-batch-on-a-slow-uplink.md)
+- [A slow site was called unreachable, and its WAN bytes froze](slow-site-was-unreachable.md)
 - [A slow site's batch extended the round for its own next batch](slow-site-extended-its-round.md)
 - [A thin link is measured](unstated-thin-links.md)
 - [A wrong address for the last dialable box stranded the fleet](wrong-last-address.md)
@@ -595,6 +596,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [A minority's status named running peers as unreachable](quorum-read-in-phase-with-redraws.md)
 - [A model of many tensors exceeded the documented memory](many-tensors-exceeded-the-memory.md)
 - [A momentum close to 1 overflowed the codes of a short piece](subtractive-code-overflow.md)
+- [A partition without a majority named no site](partition-named-no-site.md)
 - [A peer refused to start with the documented memory](refused-at-the-documented-memory.md)
 - [A peer that skipped a record wrote no surplus](skipped-record-left-no-surplus.md)
 - [A relay's own update goes to the next relay](relay-updates.md)
@@ -618,6 +620,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [No ping found a starved hub or relay](starved-peers.md)
 - [One flipped bit stalled a round of a bare quorum](changed-parent-in-a-bare-quorum.md)
 - [One low median cost a slow site a whole upload](noisy-median-returned-a-slow-batch.md)
+- [Outage times drifted, or took a wrong clock's error after a restart](outage-times-under-skewed-clocks.md)
 - [Peers and commands after 100,000 rounds and 10,000 changes](long-history.md)
 - [Release 0.5.0 on separate machines](streaming-on-4000-peers.md)
 - [Runs of chunks in a small model](runs-of-chunks.md)

@@ -232,7 +232,8 @@ class StatementChecker(Checker):
             self._expect(
                 times.slowest_phase != "collect" or not times.waited_for, "a change's round", statement
             )
-        if not (log.select(0.0, end_time, "clock") and log.select(start_time, end_time, "stop")):
+        may_be_unknown = times.duration_seconds is None or log.select(start_time, end_time, "stop")
+        if not (log.select(0.0, end_time, "clock") and may_be_unknown):
             error_seconds = abs((times.duration_seconds or math.inf) - (end_time - start_time))
             self._expect(error_seconds <= self._liveness_seconds, "a round's duration", statement)
 

@@ -3,6 +3,9 @@
 See journal/outage-start-times.md.
 """
 
+import itertools
+from collections.abc import Sequence
+
 from hubfleet.consensus.follower import Follower
 from hubfleet.consensus.liveness import LivenessTracker
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, list_bits, make_bitmap
@@ -14,6 +17,8 @@ MAX_UNOBSERVED_TIMEOUTS = 3
 MIN_CLOCK_SHIFT_SECONDS = 30.0
 """A smaller difference between two peers' times of one event may be the delay of a message."""
 RECENT_HEARTBEATS = 1.5
+CLOCK_HISTORY_ROUND_COUNT = 24
+"""The records that show whether the clocks agreed before a restart of a whole quorum."""
 
 
 def compute_clock_shift(own_time: float, other_time: float) -> float:
@@ -29,9 +34,52 @@ def estimate_report_shift(report: RoundReport, follower: Follower, clock_offset:
     return compute_clock_shift(follower.commit_time - follower.accept_seconds + clock_offset, report.time)
 
 
+def list_clock_shifts(reports: Sequence[RoundReport]) -> list[float]:
+    """Return the seconds by which each earlier clock is ahead of that of reports[0], if they differ.
+
+    reports are those of consecutive rounds, the newest first. An unknown one is empty.
+    """
+    shifts, total_shift = [], 0.0
+    for child, parent in itertools.pairwise(reports):
+        if parent.time and child.parent_accept_milliseconds is not None:
+            seconds = (child.parent_accept_milliseconds + sum(child.phase_milliseconds.values())) / 1000
+            total_shift += parent.time + seconds - child.time
+            if abs(total_shift) > MIN_CLOCK_SHIFT_SECONDS:
+                shifts.append(total_shift)
+    return shifts
+
+
+class OutageStarts:
+    """The starts of the latest record's outages on this peer's monotonic clock.
+
+    Each is converted once, since the errors of a conversion in every round would add up.
+    """
+
+    def __init__(self) -> None:
+        self.times: dict[int, float] = {}
+
+    def add_report(self, report: RoundReport, proposal_time: float, settings: Settings) -> None:
+        """report is that of the next round, whose proposal this peer has seen at the monotonic proposal_time."""
+        round_milliseconds = (report.parent_accept_milliseconds or 0) + sum(
+            report.phase_milliseconds.values()
+        )
+        known_times, self.times = self.times, {}
+        for unix_time, peer_ids in report.outages:
+            age = report.time - unix_time
+            for peer_id in peer_ids:
+                time = known_times.get(peer_id, proposal_time - age)
+                # The peer has left again in this round, or this peer saw the earlier proposal late.
+                is_outdated = age < round_milliseconds / 1000 - settings.failure_timeout
+                is_outdated |= time > proposal_time - age + 2 * settings.failure_timeout
+                self.times[peer_id] = proposal_time - age if is_outdated else time
+
+
 class OutageTracker:
     def __init__(self, parent: RoundReport, settings: Settings, now: float) -> None:
+        self.known_starts: dict[int, float] = {}
+        """OutageStarts.times for parent."""
         self._parent = parent
+        self._failure_timeout = settings.failure_timeout
         self._interval = settings.heartbeat_interval
         self._max_unobserved_seconds = MAX_UNOBSERVED_TIMEOUTS * settings.failure_timeout
         self._start_time = self._sample_time = now
@@ -52,24 +100,47 @@ class OutageTracker:
                 self._uncertain_peers |= lost_peers
         self._recent_peers, self._sample_time = recent_peers, now
 
+    def correct_time(self, recorded_time: float, observed_time: float) -> float:
+        """Keep recorded_time while it is near observed_time, so that equal clocks state one time in every round."""
+        return recorded_time if abs(recorded_time - observed_time) <= self._failure_timeout else observed_time
+
+    def _convert_start(self, recorded_time: float, peer_ids: Sequence[int], clock_offset: float) -> float:
+        if not peer_ids or peer_ids[0] not in self.known_starts:
+            return recorded_time
+        return self.correct_time(recorded_time, self.known_starts[peer_ids[0]] + clock_offset)
+
     def build_report(
-        self, absent_peers: int, check_time: float, parent_shift: float, clock_offset: float, now: float
+        self,
+        absent_peers: int,
+        checks: Sequence[tuple[float, int]],
+        parent_shift: float,
+        is_shift_known: bool,
+        clock_offset: float,
+        now: float,
     ) -> RoundReport:
         """Return a report with only the time and the outages.
 
-        At the Unix time check_time, only the peers of the parent's outages were absent. parent_shift converts the
-        parent's times to this peer's clock, and clock_offset its monotonic times.
+        checks are Unix times, the latest first, each with the peers that were then heard unless the parent lists
+        them. parent_shift converts the parent's times to this peer's clock, and clock_offset its monotonic times.
+        Unless is_shift_known, parent_shift is a lower bound.
         """
-        is_check_old = self._start_time + clock_offset - check_time > self._max_unobserved_seconds
-        parent_uncertain_peers = decode_bitmap(self._parent.uncertain_peers)
+        min_check_time = self._start_time + clock_offset - self._max_unobserved_seconds
+        parent_uncertain_peers = decode_bitmap(self._parent.uncertain_peers) if is_shift_known else -1
         sources = [
             (self._sample_time + clock_offset, self._recent_peers, 0),
             *((time + clock_offset, peers, self._uncertain_peers) for time, peers in self._groups),
             *(
-                (time + parent_shift, make_bitmap(ids), parent_uncertain_peers)
+                (
+                    self._convert_start(time + parent_shift, ids, clock_offset),
+                    make_bitmap(ids),
+                    parent_uncertain_peers,
+                )
                 for time, ids in self._parent.outages
             ),
-            (check_time, absent_peers, absent_peers if is_check_old else 0),
+            *(
+                (time, peers, 0 if is_shift_known and time >= min_check_time else -1)
+                for time, peers in checks
+            ),
         ]
         outages, uncertain_peers = [], 0
         for time, peers, uncertain_bitmap in sources:  # The first source of a peer is the newest.

@@ -13,6 +13,7 @@ from hubfleet.components import PeerComponents
 from hubfleet.consensus.messages import Heartbeat, HeartbeatResponse
 from hubfleet.coordinator.coordinator import Coordinator
 from hubfleet.coordinator.round import Outcome
+from hubfleet.coordinator.round_observer import RoundObserver
 from hubfleet.ledger.bitmap import decode_bitmap, has_bit, make_bitmap
 from hubfleet.ledger.record import Update
 from hubfleet.membership.pending_change import ProposeChange
@@ -36,6 +37,7 @@ class RoundDriver:
         self._context = context = components.context
         self.coordinator: Coordinator | None = None
         """The ballot that this peer runs now, if any."""
+        self._observer = RoundObserver(components)
         self._step_down_time = -math.inf
         self._failed_site: str | None = None
         """The site of the latest coordinator that stepped down without a quorum, until a ballot has one or is of
@@ -176,6 +178,7 @@ class RoundDriver:
             self.coordinator = coordinator = Coordinator(
                 components, ballot, components.follower.heartbeat, may_raise_ballot
             )
+            self._observer.start_ballot(coordinator.round.recorder)
             try:
                 outcome = await coordinator.run()
             finally:
@@ -186,6 +189,8 @@ class RoundDriver:
             )
         if outcome == Outcome.STEPPED_DOWN:
             self._step_down_time = get_time()
+            heard_peers = coordinator.round.liveness.get_live_peers(get_time())
+            self._observer.record_side(heard_peers, heard_peers.bit_count())
 
     def _on_heartbeat(self) -> None:
         follower = self._components.follower

@@ -31,6 +31,12 @@ class RoundRecorder:
         """The Unix time minus the monotonic time."""
         self.previous_heartbeat_time = now
         self.parent_accept_seconds: float | None = None
+        self.previous_lost_peers = 0
+        """The latest Heartbeat.lost_peers of the earlier ballots."""
+        self.unheard_peers = 0
+        """Bitmap of the peers that a partition without a quorum has kept from the earlier ballots."""
+        self.clock_shifts: list[float] = []
+        """list_clock_shifts for the latest records, if this peer has not seen the parent's proposal."""
         self.last_peers: dict[RoundPhase, Iterable[int]] = {}
         """See RoundReport.last_sites."""
         self.export_times: dict[int, float] = {}
@@ -42,7 +48,7 @@ class RoundRecorder:
         self._traffic: dict[str, tuple[int, int]] = {}
         self._previous = previous
         self._parent = RoundReport.decode(timing.ledger.record.body.report)
-        self._outages = OutageTracker(self._parent, timing.settings, now)
+        self.outages = OutageTracker(self._parent, timing.settings, now)
         self._running_time = now
         self._stopped_peers = defaultdict[int, int](int)
         """By round, the bitmap of the peers with Condition.WAS_STOPPED."""
@@ -57,7 +63,7 @@ class RoundRecorder:
             self._transitions += [("failover", self._running_time), (self._transitions[-1][0], now)]
             self.last_peers["failover"] = [coordinator]
         self._running_time = now
-        self._outages.sample_liveness(liveness, now)
+        self.outages.sample_liveness(liveness, now)
 
     def record_notices(self, notices: Iterable[Notice]) -> None:
         for peer_id, condition, round_number in notices:
@@ -71,14 +77,26 @@ class RoundRecorder:
         proposal_time = (
             min(self._timing.commit_time, now) - (self.parent_accept_seconds or 0.0) + self.clock_offset
         )
-        is_measured = self._timing.commit_time < math.inf and not self._get_outage_seconds(now)
-        parent_shift = compute_clock_shift(proposal_time, parent.time) if is_measured else 0.0
+        parent_shift, is_shift_known = compute_clock_shift(proposal_time, parent.time), True
+        is_restarted = self._timing.commit_time > min(self._timing.parent_known_time, now)
+        if is_restarted := is_restarted or self._is_commit_time_estimated:
+            # The time since the parent is unknown, so only clocks that have agreed so far can be compared.
+            shifts = [*self.clock_shifts, *([parent_shift] if parent_shift < 0 else [])]
+            parent_shift, is_shift_known = min([0.0, *shifts]), not shifts
+        elif parent_shift > 0 and self.parent_accept_seconds is None:  # It may be a long accept phase.
+            parent_shift, is_shift_known = 0.0, False
         check_time = parent.time + parent_shift if parent.time else proposal_time
+        if not is_restarted and self.parent_accept_seconds is not None:
+            check_time = self.outages.correct_time(check_time, proposal_time)
+        checks = [(check_time, -1)]
         live_count = len(roster.members) - sum(len(peer_ids) for _, peer_ids in parent.outages)
         if previous and previous.has_quorum and previous.heard_peer_count >= live_count:
-            check_time = self.previous_heartbeat_time + self.clock_offset
+            # A peer that has returned can make up the count for one that is lost.
+            checks.insert(0, (self.previous_heartbeat_time + self.clock_offset, ~self.previous_lost_peers))
         absent_peers = roster.bitmap & ~live_peers
-        return self._outages.build_report(absent_peers, check_time, parent_shift, self.clock_offset, now)
+        return self.outages.build_report(
+            absent_peers, checks, parent_shift, is_shift_known, self.clock_offset, now
+        )
 
     def _get_outage_seconds(self, now: float) -> float:
         """Return RoundTiming.outage_seconds, also if only another peer can tell that there was an outage."""
@@ -155,7 +173,7 @@ class RoundRecorder:
         return bool(attempts) and max(attempts)[1] == "collect" and "failover" in self.last_peers
 
     def _list_last_peers(self, live_peers: int) -> dict[RoundPhase, Iterable[int]]:
-        """Return last_peers, with the stopped peers if the other live_peers are no quorum."""
+        """Return last_peers, with the stopped peers if the other live_peers are no quorum, or else unheard_peers."""
         ledger, last_peers = self._timing.ledger, dict(self.last_peers)
         phases: dict[RoundPhase, int] = {"prepare": ledger.round + 1, "accept": ledger.round}
         for phase, round_number in phases.items():
@@ -168,6 +186,8 @@ class RoundRecorder:
                         for item in last_peers.get("failover", ())
                         if not has_bit(live_peers & ~stopped_peers, item)
                     ]
+            elif phase == "prepare" and self.unheard_peers:
+                last_peers[phase] = [*last_peers.get(phase, ()), *list_bits(self.unheard_peers)]
         return last_peers
 
     def _build_sites(

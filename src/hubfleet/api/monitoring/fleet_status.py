@@ -15,6 +15,7 @@ import msgspec
 
 from hubfleet.api.monitoring.round_log import RoundLog
 from hubfleet.api.monitoring.stop_detector import STOP_CONDITIONS, StopDetector
+from hubfleet.consensus.liveness import FreshSet
 from hubfleet.consensus.messages import Condition, Notice
 from hubfleet.coordinator.coordinator import Coordinator
 from hubfleet.coordinator.round import Phase
@@ -72,6 +73,8 @@ class FleetStatusExchange:
         self._lock = asyncio.Lock()
         self._heard_counts: dict[int, int] = {}
         """From the latest heartbeat of the open round, and of the one before it."""
+        self._recorded_peers: FreshSet | None = None
+        """The live peers of the records of the last failure timeout. A slow peer can miss a whole short round."""
         self._missing_rounds: deque[tuple[int, float]] = deque()
         """Committed rounds that this peer may not hold yet, with the time at which it learnt of each."""
         self._awaited_pin_time = math.inf
@@ -85,6 +88,10 @@ class FleetStatusExchange:
     def _record_commit(self) -> None:
         rounds, now = self._missing_rounds, get_time()
         rounds.append((self._context.ledger.round, now))
+        if self._recorded_peers is None or not self._has_just_committed():
+            self._recorded_peers = FreshSet(self._context.settings.failure_timeout)
+        if self._has_just_committed():
+            self._recorded_peers.add(self._context.ledger.record.live_peers, now)
         while len(rounds) > 1 and now - rounds[1][1] > CATCH_UP_SECONDS:
             rounds.popleft()
 
@@ -156,7 +163,7 @@ class FleetStatusExchange:
         elif self._has_just_committed():
             if self._may_get_late_answers():
                 raise RefusedError("the liveness check is about to begin")
-            live_peers = self._context.ledger.record.body.live_peers
+            live_peers = encode_bitmap(self._get_recorded_peers())
             notices = (
                 self._fleet_status.notices if self._fleet_status and self._is_fleet_status_recent() else ()
             )
@@ -213,6 +220,10 @@ class FleetStatusExchange:
         age = self._round_log.get_commit_age()
         return age is not None and age < self._context.settings.failure_timeout
 
+    def _get_recorded_peers(self) -> int:
+        earlier_peers = self._recorded_peers.get_bitmap(get_time()) if self._recorded_peers else 0
+        return self._context.ledger.record.live_peers | earlier_peers & self._context.roster.bitmap
+
     def _read_ballot(self, coordinator: Coordinator) -> FleetStatus:
         context, follower, now = self._context, self._components.follower, get_time()
         state, liveness = coordinator.round, coordinator.round.liveness
@@ -225,6 +236,8 @@ class FleetStatusExchange:
             is_incomplete = live_peers.bit_count() < self._heard_counts.get(context.ledger.round, 0)
             if (is_incomplete or silent_peers) and self._may_get_late_answers():
                 raise RefusedError("the liveness check is in progress")
+            silent_peers = self._get_recorded_peers() & ~liveness.ever_live_peers
+            live_peers, healthy = live_peers | silent_peers, healthy | silent_peers
         elif live_peers.bit_count() < max(1, follower.heard_peer_count):
             raise RefusedError("the liveness check is in progress")
         max_age = 1.5 * context.heartbeat_interval

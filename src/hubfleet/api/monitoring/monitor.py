@@ -9,7 +9,7 @@ from hubfleet.aggregation.vector_store import VectorKind
 from hubfleet.api.monitoring.diagnosis import RECENT_UPDATE_ROUND_COUNT, Observation, diagnose_fleet
 from hubfleet.api.monitoring.fleet_status import FleetStatusExchange
 from hubfleet.api.monitoring.overview import build_overview
-from hubfleet.api.monitoring.round_log import RECENT_ROUND_COUNT, RoundLog
+from hubfleet.api.monitoring.round_log import RECENT_ROUND_COUNT, RoundLog, list_clock_rounds
 from hubfleet.api.monitoring.site_states import list_sites
 from hubfleet.api.monitoring.site_traffic import SiteTrafficCounter
 from hubfleet.api.monitoring.stop_detector import StopDetector
@@ -50,7 +50,8 @@ class FleetMonitor:
             with suppress(HubfleetError):
                 child = await self._round_log.fetch_entry(round_number + 1)
         await self._round_log.replaced_updates.refresh_keys(range(round_number, round_number + 1))
-        return self._round_log.get_times(entry, child)
+        ancestors = await self._round_log.fetch_entries(list_clock_rounds(entry))
+        return self._round_log.get_times(entry, child, ancestors)
 
     async def fetch_sites(self, round_count: int) -> list[SiteView]:
         """Raises UnavailableError until the store is open."""

@@ -10,6 +10,7 @@ from hubfleet.api.monitoring.replaced_updates import ReplacedUpdateSurveys
 from hubfleet.api.monitoring.statistics import RoundEntry, compute_site_statistics, list_moves
 from hubfleet.api.monitoring.views import RoundSummary, RoundTimes, SiteStatistics
 from hubfleet.components import PeerComponents
+from hubfleet.coordinator.outages import CLOCK_HISTORY_ROUND_COUNT, compute_clock_shift, list_clock_shifts
 from hubfleet.errors import HubfleetError
 from hubfleet.ledger.record import UpdateKey
 from hubfleet.ledger.roster import Roster
@@ -30,6 +31,16 @@ def select_rounds(latest_round: int) -> list[int]:
     first_recent = max(1, latest_round - RECENT_ROUND_COUNT + 1)
     stride = 1 << (latest_round // MAX_SAMPLED_ROUND_COUNT).bit_length()
     return [*range(latest_round, first_recent - 1, -1), *reversed(range(1, first_recent, stride))]
+
+
+def list_clock_rounds(entry: RoundEntry) -> range:
+    """Return the earlier rounds, the newest first, that show whether clocks could measure an outage in entry.
+
+    None are needed if its coordinator has followed the parent, since it has then measured with one clock.
+    """
+    if entry.brief_report.parent_accept_milliseconds is not None or not entry.brief_report.time:
+        return range(0)
+    return range(entry.summary.round - 1, 0, -1)[:CLOCK_HISTORY_ROUND_COUNT]
 
 
 class RoundLog:
@@ -81,14 +92,25 @@ class RoundLog:
     def count_rejections(self, entry: RoundEntry) -> int:
         return entry.summary.rejected_update_count + len(self.list_replaced_keys(entry))
 
-    def get_times(self, entry: RoundEntry, child: RoundEntry | None) -> RoundTimes:
-        """child has the duration of entry's last phase. For the latest round, this peer has measured it."""
+    def get_times(
+        self, entry: RoundEntry, child: RoundEntry | None, ancestors: Sequence[RoundEntry] = ()
+    ) -> RoundTimes:
+        """child has the duration of entry's last phase. For the latest round, this peer has measured it.
+
+        ancestors adds to the known entries of list_clock_rounds.
+        """
         seconds = self._components.follower.accept_seconds if entry.summary.round == self._round else None
         if child and (value := child.brief_report.parent_accept_milliseconds) is not None:
             seconds = value / 1000
         accept_sites = child.brief_report.last_sites.get("accept", ()) if child else ()
+        entries = self._entries | {item.summary.round: item for item in ancestors}
+        reports = [
+            entries[item].brief_report if item in entries else RoundReport()
+            for item in list_clock_rounds(entry)
+        ]
+        is_parent_later = bool(reports) and compute_clock_shift(entry.brief_report.time, reports[0].time) < 0
         return msgspec.structs.replace(
-            entry.compute_times(seconds, accept_sites),
+            entry.compute_times(seconds, accept_sites, not (is_parent_later or list_clock_shifts(reports))),
             replaced_update_count=len(self.list_replaced_keys(entry)),
         )
 

@@ -31,6 +31,10 @@ class SiteTrafficCounter:
         """The sent and received bytes that are neither passed to the parent nor in _totals."""
         self._totals: dict[str, np.ndarray] = {}
         """Has an entry for this peer's site while it is the root."""
+        self._recorded_bytes: tuple[int, int] | None = None
+        self._is_overdue = False
+        """The latest record with updates has no newer total of this site than the one before it."""
+        self._report = b""
         components.voter.list_site_traffic = self._list_totals
         components.context.messenger.serve(AddTraffic, self._serve_addition)
 
@@ -55,14 +59,18 @@ class SiteTrafficCounter:
                 known = RoundReport.decode(self._history.encoded_report).sites.get(site, SiteReport())
                 total = np.maximum(self._totals.get(site, 0), (known.sent_bytes, known.received_bytes))
                 self._totals = {site: total}
+                if self._report != self._history.encoded_report:
+                    self._is_overdue = self._recorded_bytes == (known.sent_bytes, known.received_bytes)
+                    self._recorded_bytes = known.sent_bytes, known.received_bytes
+                    self._report = self._history.encoded_report
 
     async def _serve_addition(self, sender: int, request: AddTraffic, payload: Buffer) -> Reply:
         self._pending += (request.sent_bytes, request.received_bytes)
         return True, b""
 
     def _list_totals(self, heartbeat: Heartbeat) -> tuple[SiteTraffic, ...]:
-        """A slow site may answer only the first heartbeats of a round, or only the last."""
-        if not self._totals or not (heartbeat.candidate or heartbeat.sequence <= 2):
+        """A slow site may answer only the first heartbeats of a round, only the last, or only some between them."""
+        if not self._totals or not (heartbeat.candidate or heartbeat.sequence <= 2 or self._is_overdue):
             return ()
         [(site, total)] = self._totals.items()
         total += self._pending

@@ -71,11 +71,15 @@ class RoundEntry:
             report.last_sites["collect"] = ()
         return msgspec.structs.replace(report, sites={}, outages=())
 
-    def compute_times(self, accept_seconds: float | None, accept_sites: Sequence[str] = ()) -> RoundTimes:
-        """Only the next record has accept_sites."""
+    def compute_times(
+        self, accept_seconds: float | None, accept_sites: Sequence[str] = (), is_outage_known: bool = True
+    ) -> RoundTimes:
+        """Only the next record has accept_sites. Unless is_outage_known, failover may be wrong, or wrongly absent."""
         if not (report := self.brief_report).phase_milliseconds:
             return RoundTimes(change=self.summary.change)
         seconds = {phase: value / 1000 for phase, value in report.phase_milliseconds.items()}
+        if not is_outage_known:
+            seconds.pop("failover", None)
         if accept_seconds is not None:
             seconds["accept"] = round(accept_seconds, 3)
         slowest_phase = max((phase for phase in seconds if phase != "period"), key=seconds.__getitem__)
@@ -83,7 +87,7 @@ class RoundEntry:
         sites = report.last_sites | {"failover": (*failed_sites, *missing_sites), "accept": accept_sites}
         return RoundTimes(
             round(report.time + (accept_seconds or 0.0), 3),
-            round(sum(seconds.values()), 3),
+            round(sum(seconds.values()), 3) if is_outage_known else None,
             seconds,
             slowest_phase,
             sorted(set(sites.get(slowest_phase, ()))) if seconds[slowest_phase] >= MIN_WAIT_SECONDS else [],

@@ -60,7 +60,7 @@ class RoundTimes(msgspec.Struct, frozen=True):
     time: float | None = None
     """The Unix time of the commit, by the coordinator's clock."""
     duration_seconds: float | None = None
-    """Since the previous commit."""
+    """Since the previous commit. None after a restart of a whole quorum whose clocks differ."""
     phase_seconds: dict[RoundPhase, float] = {}
     slowest_phase: RoundPhase | None = None
     """Apart from period."""

@@ -103,7 +103,8 @@ function createPhaseBar(phaseSeconds, maxSeconds) {
 function listTimeCells(times, maxSeconds) {
   if (!times.time) return ["–", "–", "", "–", ""];
   return [
-    formatTime(times.time), formatDuration(times.duration_seconds), createPhaseBar(times.phase_seconds, maxSeconds),
+    formatTime(times.time), times.duration_seconds === null ? "–" : formatDuration(times.duration_seconds),
+    createPhaseBar(times.phase_seconds, maxSeconds),
     `${times.slowest_phase} ${formatDuration(times.phase_seconds[times.slowest_phase])}`,
     formatList(times.waited_for) + (times.failed_sites.length ? ` (failed: ${formatList(times.failed_sites)})` : ""),
   ];
