@@ -4,7 +4,7 @@
 
 **Cause.** A number or a key inherited the label of its container, and only one spelling of some forms was known.
 
-**Fix.** Now accepted: the values of `reply.content["metrics"]`, `.get` with a constant key, the keys of `.items()` and the index of `enumerate`, a wait with a deadline, Flower's own test of `accept_failures`, a `return` in `with` or with a conditional expression, and `json.dumps`, `typing.cast` and `os.path.join` in config code.
+**Fix.** Now accepted: the values of `reply.content["metrics"]`, `.get` with a constant key, the keys of `.items()` and the index of `enumerate`, a client's `node_id`, a round number that `configure_*` has stored, a wait with a deadline in its condition, Flower's own test of `accept_failures`, a `return` in `with` or with a conditional expression, and `json.dumps`, `typing.cast` and `os.path.join` in config code.
 The first holds only if that key has no arrays, so a reply that has them there fails with the reason. The messages on effects, config code and nodes name a remedy.
 
 **Still refused.** `wandb.log` or the clock in config code: every box would run it, for hundreds of rounds at once, and skipping it needs an analysis of which values reach the config. A `DictConfig` can interpolate the environment, and a `Path` reads files.

@@ -10,6 +10,6 @@
 
 **Elsewhere.** An attribute that starts as a number and is then assigned the config had the same hole. A label that only changed, without a new name, caused no further pass.
 
-**Limit.** An attribute or a `ConfigRecord` entry that starts as a scalar gets a label only if it is visibly assigned a container. A list that a function returns is missed there. Labelling every assignment would refuse the logging of any computed rate.
+**Limit.** An attribute or a `ConfigRecord` entry that starts as a scalar gets a label only if it is visibly assigned a container. A container that arrives through a call or a local variable is missed there (xfail `test_config_that_replaces_a_number_through_a_function_is_refused`). Labelling every assignment would refuse the logging of any computed rate.
 
 **Tests.** The cases of `test_app_is_refused_with_the_reason`, from "decay in a wrapper of evaluate_fn" on.

@@ -63,6 +63,13 @@ def _find_mapping(source: Source, node: ast.AST) -> Any:
     return None if is_new else UNKNOWN
 
 
+def _is_round_number(source: Source, target: ast.AST) -> bool:
+    """Return whether target is assigned the round argument of a strategy's configure method."""
+    name = getattr(getattr(get_parent(target), "value", None), "id", None)
+    is_method = source.code.co_name in ("configure_train", "configure_fit", "configure_evaluate")
+    return is_method and name in source.positional_names[1:2] and name not in source.bound_names
+
+
 def _is_container(source: Source, target: ast.AST) -> bool:
     """Return whether the value that is assigned to target is visibly a container, although it may replace a scalar."""
     value = getattr(get_parent(target), "value", None)
@@ -138,9 +145,8 @@ class ConfigInputs:
         ):
             source.refuse(node, f"uses internal state of Flower or Python, {_REASON}")
         self.names.add(name)
-        if not is_read and (
-            value is None or not isinstance(value, SCALAR_TYPES) or _is_container(source, node)
-        ):
+        is_scalar = value is not None and isinstance(value, SCALAR_TYPES) and not _is_container(source, node)
+        if not (is_read or is_scalar or _is_round_number(source, node)):
             self.assigned_names.add(name)
         if value is UNKNOWN or value is MISSING or self._add_value(value):
             return

@@ -79,7 +79,7 @@ _COPYING_METHODS = (
     *("count_bytes", "has_content", "has_error", "keys", "numpy", "to_numpy_ndarrays", "to_torch_state_dict"),
 )
 _ALIASING_METHODS = ("copy", "get", "items", "values")
-_HARMLESS_ATTRIBUTES = ("cid", "dtype", "error", "metadata", "metrics", "num_examples", "shape")
+_HARMLESS_ATTRIBUTES = ("cid", "dtype", "error", "metadata", "metrics", "node_id", "num_examples", "shape")
 """Of a reply or an array. Each is immutable, or does not reach the model."""
 _MAPPING_TYPES = (dict, ConfigRecord)
 _REFLECTION_VALUES = (eval, exec, globals, locals, __import__, importlib.import_module, sys.modules)

@@ -150,6 +150,11 @@ ACCEPTED_APPS = {
         "settings['lr']",
         "history.extend([settings['lr'], settings.get('path'), settings.get('absent', 1)])",
     ),
+    "stored round and node ids": create_subclass(
+        HISTORY,
+        configure_fit="self.current_round = server_round\nreturn SUPER",
+        aggregate_fit="history.append([self.current_round, *(item.node_id for item, _ in results)])\nreturn SUPER",
+    ),
     "names of the arrays": create_subclass(
         HISTORY,
         aggregate_train="arrays, _ = SUPER\nhistory.append({k: v.numpy() for k, v in arrays.items()})\n"
@@ -503,3 +508,13 @@ def test_config_from_the_environment_of_a_box_is_equal_on_all_boxes_or_refused(w
 def test_timer_in_config_code_is_accepted(write_app):
     write_app(create_subclass(configure_train="self.start_time = time.time()\nreturn SUPER"))
     assert_same_messages()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the result of a call counts as a scalar"
+)
+def test_config_that_replaces_a_number_through_a_function_is_refused(write_app):
+    expression = "1.0; self.rate = get_value(config)"
+    write_app(create_feedback("def get_value(item): return item", expression, "self.rate['lr'] = 2"))
+    with pytest.raises(ConfigurationError):
+        load_node()
