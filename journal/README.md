@@ -586,6 +586,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [`error_bounds` understated a tensor with one changed value](errors-of-few-values.md)
 - [`members add` printed a raw error for an incomplete admin directory](admin-directory-without-the-initial-model.md)
 - [`members remove` timed out while its hand-over progressed](hand-over-hid-its-progress.md)
+- [`recover` and `start` took a deferred dial for a stopped member](deferred-dials-counted-as-absence.md)
 - [`sites` charged the earlier rounds of a moved box to its new site](moved-box-history.md)
 - [A chain of deltas that spanned two formats rebuilt another model](chain-spanned-two-formats.md)
 - [A damaged model was kept for readers that it could not serve](damaged-model-kept-for-readers.md)

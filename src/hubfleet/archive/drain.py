@@ -196,7 +196,7 @@ class ArchiveDrain:
                 )
                 try:
                     async with slots:
-                        rounds, _ = await self._history.call(peer_id, request, list[int])
+                        rounds, _ = await self._history.call_or_dial(peer_id, request, list[int])
                 except OSError:
                     self._unreachable.add(peer_id)
                     return

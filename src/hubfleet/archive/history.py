@@ -148,6 +148,20 @@ class History:
                     raise
                 await asyncio.sleep(BUSY_RETRY_DELAY)
 
+    async def call_or_dial(
+        self, peer_id: int, request: Message, response_type: type[ResponseT]
+    ) -> tuple[ResponseT, Buffer]:
+        """Like call, for a failure that counts as an absence: no dial to peer_id is deferred or replaced by a route."""
+        messenger = self._context.messenger
+        may_skip_dial = messenger.find_thin_route(peer_id) is not None and self._context.is_dialable(peer_id)
+        with messenger.suspend_dial_limits((peer_id,)):
+            try:
+                return await self.call(peer_id, request, response_type)
+            except (ConnectionError, TimeoutError):
+                if not may_skip_dial:
+                    raise
+            return await messenger.call(peer_id, request, response_type)
+
     async def fetch_commit(self, round_number: int) -> Commit:
         """Return a round that is known to be committed. Raises PrunedError or UnavailableError."""
         self._check_listed(round_number)

@@ -133,7 +133,7 @@ class SymbolCounter:
         async def fetch_counts(peer_id: int) -> SymbolCounts:
             member_count = len(next_roster.members) if peer_id in next_roster.by_id else None
             request = PrepareSymbols(branch, len(rounds), member_count)
-            return (await self._history.call(peer_id, request, SymbolCounts))[0]
+            return (await self._history.call_or_dial(peer_id, request, SymbolCounts))[0]
 
         def count_rounds_at_risk() -> int:
             counts = np.zeros((next_roster.id_count, len(rounds)), np.uint16)

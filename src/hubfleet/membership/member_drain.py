@@ -207,7 +207,7 @@ class MemberDrain:
         async def fetch_state(peer_id: int, step: Step = step) -> PreparationState:
             request = PrepareChange(self._signed, step)
             try:
-                return (await self._components.history.call(peer_id, request, PreparationState))[0]
+                return (await self._components.history.call_or_dial(peer_id, request, PreparationState))[0]
             except BusyError:  # Any other refusal may come from a forwarding peer that cannot reach peer_id.
                 return PreparationState(1)
             except ConnectionError:

@@ -29,7 +29,7 @@ async def check_replacement(
     if not (is_larger or context.memory_shortage):
         return
     request = PrepareChange(signed, Step.QUERY)
-    fetch_state = partial(components.history.call, request=request, response_type=PreparationState)
+    fetch_state = partial(components.history.call_or_dial, request=request, response_type=PreparationState)
     replies = await collect_responses(roster.by_id, fetch_state, MAX_CONCURRENT_REQUESTS)
     states = {peer_id: state for peer_id, (state, _) in replies.items()}
     if is_larger:

@@ -4,8 +4,7 @@ A removed box is isolated, and every member answers its probes, so it would repe
 """
 
 from collections import deque
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 
 from hubfleet.context import PeerContext
 from hubfleet.runtime.tasks import get_time
@@ -21,19 +20,13 @@ class LockoutLimit:
         self._admission = context.messenger.admission
         self._has_quorum_contact = has_quorum_contact
         self._denial_times: deque[float] = deque(maxlen=MAX_DENIAL_COUNT)
-        self._key_generation = self._survey_count = 0
+        self._key_generation = 0
         self._admission.denial_callbacks.append(self._on_denied)
         context.messenger.dial_checks.append(self._check_dial)
 
-    @contextmanager
-    def suspend_limit(self) -> Iterator[None]:
-        """Enclose a survey, which must not take a member for stopped because other members deny this peer."""
-        self._survey_count += 1
-        try:
-            yield
-        finally:
-            self._survey_count -= 1
-            self._denial_times.clear()
+    def reset_denials(self) -> None:
+        """Call after a survey, whose denials must not delay the command that follows it."""
+        self._denial_times.clear()
 
     def _on_denied(self, denied: Denied) -> None:
         self._denial_times.append(get_time())
@@ -43,7 +36,6 @@ class LockoutLimit:
         """Neither a renewed certificate nor a peer that only another branch denies is limited."""
         if (
             len(self._denial_times) == MAX_DENIAL_COUNT
-            and not self._survey_count
             and get_time() - self._denial_times[0] < WINDOW_SECONDS
             and self._key_generation >= self._admission.key_generation
             and not self._has_quorum_contact()

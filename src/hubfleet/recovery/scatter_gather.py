@@ -30,7 +30,7 @@ async def poll_members(
     An outbound-only member cannot be dialled, so its answer to a Probe counts as a handshake.
     """
     context, start_time = components.context, get_time()
-    with components.links.lockout.suspend_limit():
+    with context.messenger.suspend_dial_limits({*peer_ids, *context.roster.by_id}):
         reports = await collect_responses(
             peer_ids, fetch_report, MAX_CONCURRENT_REQUESTS, attempt_count, retry_delay
         )
@@ -45,6 +45,7 @@ async def poll_members(
         ]
         # A member may have started after the last attempt.
         reports |= await collect_responses(running, fetch_report, MAX_CONCURRENT_REQUESTS)
+    components.links.lockout.reset_denials()
     return reports, set(running).difference(reports)
 
 

@@ -56,7 +56,9 @@ async def collect_recovery_status(
 
     Without an order, the old rounds from first_verified_round on are verified, as far as one survey has time for.
     """
-    return await _survey_members(components, genesis, components.context.ledger, order, first_verified_round)
+    context = components.context
+    with context.messenger.suspend_dial_limits(context.roster.by_id):
+        return await _survey_members(components, genesis, context.ledger, order, first_verified_round)
 
 
 async def _survey_members(
@@ -320,7 +322,9 @@ async def install_recovery(components: PeerComponents, installation: Installatio
 async def _call_survivor(
     components: PeerComponents, peer_id: int, request: Message, response_type: type[ResponseT]
 ) -> ResponseT:
+    messenger = components.context.messenger
     try:
-        return (await components.context.messenger.call(peer_id, request, response_type))[0]
+        with messenger.suspend_dial_limits((peer_id,)):
+            return (await messenger.call(peer_id, request, response_type))[0]
     except OSError as error:
         raise UnavailableError(f"peer {components.context.roster.get_name(peer_id)}: {error}") from error

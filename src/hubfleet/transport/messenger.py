@@ -3,8 +3,8 @@
 import asyncio
 import logging
 import math
-from collections.abc import Awaitable, Callable, Iterable
-from contextlib import nullcontext, suppress
+from collections.abc import Awaitable, Callable, Container, Iterable, Iterator
+from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, TypeAlias, TypeVar
@@ -127,6 +127,8 @@ class Messenger:
         self._dials: dict[int, tuple[asyncio.Task[Channel | None], float]] = {}
         self._unreachable: set[int] = set()
         self._failed_dials: set[int] = set()
+        self._unlimited_peer_ids: list[Container[int]] = []
+        """The argument of each active suspend_dial_limits."""
         self._failure_times: dict[int, float] = {}
         """When each hop last failed to take a Forward."""
         self._subscriptions: dict[
@@ -324,9 +326,24 @@ class Messenger:
 
     # Requesting
 
+    @contextmanager
+    def suspend_dial_limits(self, peer_ids: Container[int]) -> Iterator[None]:
+        """Exempt peer_ids from may_dial and dial_checks. Enclose all requests whose failure counts as an absence."""
+        self._unlimited_peer_ids.append(peer_ids)
+        try:
+            yield
+        finally:
+            self._unlimited_peer_ids.remove(peer_ids)
+
+    def _has_dial_limits(self, peer_id: int) -> bool:
+        return not any(peer_id in peer_ids for peer_ids in self._unlimited_peer_ids)
+
+    def _is_dial_deferred(self, peer_id: int) -> bool:
+        return self._has_dial_limits(peer_id) and not self.may_dial(peer_id, peer_id in self._failed_dials)
+
     async def open_channel(self, peer_id: int) -> Channel:
         """Dial a connection that is not pooled. Raises OSError."""
-        for check_dial in self.dial_checks:
+        for check_dial in self.dial_checks if self._has_dial_limits(peer_id) else ():
             check_dial()
         start_time = get_time()
         try:
@@ -508,9 +525,9 @@ class Messenger:
 
     async def _dial(self, peer_id: int) -> Channel | None:
         try:
-            if not self.may_dial(peer_id, peer_id in self._failed_dials):
+            if self._is_dial_deferred(peer_id):
                 await asyncio.sleep(self.request_timeout / 10)  # Bounds the rate of the caller's retries.
-                if not self.may_dial(peer_id, peer_id in self._failed_dials):
+                if self._is_dial_deferred(peer_id):
                     return None
             channel = self._pool[peer_id] = await self.open_channel(peer_id)
         except OSError:
