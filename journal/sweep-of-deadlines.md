@@ -40,7 +40,6 @@ and its export shares the uplink with uploads and forwarded requests, so it take
 **Seed 312 breaks neither promise.** At a round trip of 600 ms, a site with a busy uplink fetches archive copies at 2 of its 100 Mbit/s, so the hand-over of a removal takes over 600 s.
 Not counting the round trip as a queue in the repair's backoff changed nothing. The requests have the least size, so the pacer's window probably never grows.
 
-**Seeds 65 and 69 break P4, and passed at 994a8a05.** A [review](review-of-the-checks-of-0-6.md) found them; neither is traced, and no fix was tried. In both, the site needs 20 s per model, just under the 21 s from which a change waits, and a pin for it commits during its download.
-Seed 69 has 13 peers on 1 and 10 Mbit/s in `compact`. Its lag is 16 s at 6ca4b830 and over 60 s at a1720a09, so the [measured thin links](unstated-thin-links.md) are the likely cause. Seed 65 has 4 peers on 128 and 512 kbit/s at 600 ms, and had lagged by 50 s.
+**Seed 65 breaks P4, and passed at 994a8a05 with a lag of 50 s.** A [review](review-of-the-checks-of-0-6.md) found it, together with seed 69, which [is fixed](pin-hid-a-download.md). That file has its trace. The site has 4 peers on 128 and 512 kbit/s at 600 ms, and needs 20 s per model, just under the 21 s from which a change waits.
 
 **Seed 154 breaks neither promise.** A change through a majority on 128 kbit/s, whose uplinks need 80 s per model each, waits for over 150 s for a round to reach it. It is not traced, and may be the links' bound.
