@@ -254,7 +254,7 @@ class StatementChecker(Checker):
             )
 
     def _check_idle_sites(self, statements: Statements) -> None:
-        """No number of changes keeps the included ratio of a site without trainers above 0."""
+        """A site without trainers has an included ratio of 0, however frequent the changes are."""
         now = self.fleet.now
         faults = self._log.select(statements.start_time - 2 * self.settle_seconds, now)
         if statements.host.is_enrolled and self._is_stable(statements, self.settle_seconds):
@@ -264,6 +264,7 @@ class StatementChecker(Checker):
             ):
                 return
             trained_hosts = set(self.fleet.hosts) - self._log.select_hosts(now, now, "no trainer")
-            for (site,), ratio in statements.metrics.get("hubfleet_site_included_ratio", {}).items():
-                if all(host.site != site for host in trained_hosts):
-                    self._expect(ratio == 0, "an idle site", (site, ratio))
+            ratios = statements.metrics.get("hubfleet_site_included_ratio", {})
+            idle_sites = {host.site for host in self.fleet.hosts} - {host.site for host in trained_hosts}
+            for site in sorted(idle_sites) if ratios else ():
+                self._expect(ratios.get((site,)) == 0, "an idle site", (site, ratios))

@@ -2,6 +2,7 @@
 
 import random
 import re
+from contextlib import nullcontext
 from dataclasses import replace
 
 import pytest
@@ -94,7 +95,6 @@ def test_checker_finds_a_planted_bug(plant_bug, fault_names, round_period, kind,
 
 @pytest.mark.parametrize("has_bug", [False, True])
 def test_idle_site_has_a_ratio_of_0_despite_frequent_changes(has_bug, monkeypatch):
-    """The checker judges only a ratio that is exported, and the planted bug exports none."""
     if has_bug:
         monkeypatch.setattr(TrainingHistory, "_extend_span", lambda self, record: None)
     config = FleetConfig(
@@ -103,14 +103,15 @@ def test_idle_site_has_a_ratio_of_0_despite_frequent_changes(has_bug, monkeypatc
         training_time=0.3,
         irregular_update_probability=0.0,
     )
-    with Simulation(config) as simulation:
+    expectation = pytest.raises(Violation, match="an idle site") if has_bug else nullcontext()
+    with expectation, Simulation(config) as simulation:
         run = MonitoringRun(simulation, ["repeat_changes"])
         monkeypatch.setattr(run, "_select_hosts", lambda: simulation.hosts[-1:])
         simulation.start_all()
         simulation.wait_for_round(2, simulation.hosts)
         run._drop_trainers()
         run._run_with_changes(1.5 * run.checker.settle_seconds)
-        assert bool(run.checker.check_counts["an idle site"]) != has_bug
+        assert run.checker.check_counts["an idle site"]
 
 
 def test_checker_does_not_change_the_trace(monkeypatch):
