@@ -9,5 +9,7 @@ None is confirmed as a bug, and none has a test. They come from reading, unless 
 | Symbols | Each empty round gets symbols of its own. After `model set` shrinks the model, a refresh of old symbols may encode the whole model for each range |
 | Updates | Wiping both peers that have a replaced update's id drops it from `hubfleet updates`, although its state stays right. A removal does not hand over the list of expired updates |
 | Rounds | In the simulator, uploads to a removed hub were retried for 10 s. A change that closed a round between two updates left sites one round late for two rounds. In 1 of 29 real runs, updates stayed one round late after a slow start |
+| Links | A sender takes a hub's slow downlink for its own slow uplink. Holders, `audit` and a removal can count too few copies while dials are deferred. Timeouts to dead boxes start that deferral |
+| Upgrades | Old and new boxes probably give a Flower app different rounds while an upgrade spreads |
 | API | About 15 slow downloads on one transfer slot could exceed a client's timeout |
 | Not tested | Power cuts during the archive's deferred sync, long histories in fleets with symbols, and Flower's SuperLink runtime |
