@@ -1,6 +1,7 @@
 # Review of the checks that changed for release 0.6.0
 
 Every modified or deleted line of `tests/`, `simulator/`, `promise_check/`, `testbed/`, `spec/` and `docs/guarantees.md` from 20e780d7 to 484e6d35 was read by a developer who wrote none of them.
+A second developer read the later changes up to 971b32f4: the monitoring checker accepts an unknown duration in a run with a wrong clock, and requires the ratio of every idle site.
 Changes that only follow a new name, signature or wording are not listed. No change hides a wrong model, a fork, or a lost round or update. The [previous review](review-of-changed-checks.md) has the earlier ones.
 
 ## Looser than necessary, and tightened
