@@ -154,6 +154,7 @@ so a mechanism that it names may have been replaced. The [manual](../README.md#d
 - [Paused members blocked a site's only path](paused-members-block-the-only-path.md)
 - [Port probes skipped live names while two lookups hung](names-skipped-by-probes.md)
 - [Reads of old models delayed a slow site's catch-up](reads-delayed-a-catch-up.md)
+- [Retention ends a download that is waiting for its turn](expiry-ends-a-preempted-download.md)
 - [The neighbours of an importer with a slow port lag](slow-importer.md)
 - [The peers of a slow site imported different rounds at once](site-imports-several-rounds.md)
 - [A site that returned just before a commit needed two downloads](return-before-a-commit.md)

@@ -14,6 +14,7 @@ from prometheus_client import CollectorRegistry
 
 from hubfleet.api.routes.core import Routes
 from hubfleet.api.server import serve_api
+from hubfleet.errors import PrunedError
 
 MODEL = np.random.default_rng(0).bytes(16 * 2**20)
 AUTHORIZATION = b"HTTP/1.0\r\nAuthorization: Bearer token\r\n"
@@ -111,3 +112,15 @@ def test_uploads_that_outlast_the_queue_timeout_finish(monkeypatch):
             return await asyncio.gather(count_attempts(port, 0), count_attempts(port, 1))
 
     assert sum(uvloop.run(run_script())) > 2
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a download holds no model between its turns")
+def test_preempted_download_finishes_although_its_round_expires():
+    async def run_script():
+        async with serve_mock_peer() as (peer, port, _):
+            connections = [await start_download(port) for _ in range(2)]
+            peer.get_model = mock.AsyncMock(side_effect=PrunedError("round 1 has expired"))
+            bodies = await asyncio.gather(*map(read_body, connections))
+        assert [body == MODEL for body in bodies] == [True] * 2
+
+    uvloop.run(run_script())

@@ -5,6 +5,7 @@ from contextlib import contextmanager
 import pytest
 
 from hubfleet.api.monitoring.fleet_status import FleetStatusExchange
+from hubfleet.api.monitoring.round_log import RoundLog
 from hubfleet.api.monitoring.stop_detector import StopDetector
 from hubfleet.consensus.messages import Condition
 from hubfleet.errors import ConflictError
@@ -41,7 +42,7 @@ def test_full_disks_are_not_reported_as_fences():
         )
 
         async def read_notices(peer):
-            exchange = FleetStatusExchange(peer, None, StopDetector(peer.components))
+            exchange = FleetStatusExchange(peer, RoundLog(peer.components), StopDetector(peer.components))
             return exchange._read_quorum_read_state().notices
 
         notices = simulation.call_peer(origin, read_notices)
